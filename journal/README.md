@@ -64,6 +64,7 @@ AI models did all of this work, the reviews and the attempts to break a fix incl
 - [611](611-what-watches-may-hold.md) What watches may hold
 - [461](461-timing-the-market.md) Timing the market
 - [650](650-checking-a-revision-and-since.md) Checking a revision, and an index's `since`
+- [740](740-a-draw-binds-its-task.md) A draw binds its task
 
 ## Players and gateways
 

@@ -18,7 +18,6 @@ Each is in the [known issues](../docs/limits.md). Its test runs with all the oth
 | [old-etcd-condemns-upgraded-disks](bugs/old-etcd-condemns-upgraded-disks.md#what-remains) | `known_bug_a_folder_is_served_if_it_is_upgraded_on_a_machine_that_it_had_left`, `known_bug_a_folder_is_served_if_it_returns_after_its_upgrade_to_a_machine_that_it_had_left` |
 | [map-misleads-an-upgrade](bugs/map-misleads-an-upgrade.md#what-is-left) | `known_bug_a_folder_that_has_lost_its_earlier_map_is_served_when_an_earlier_etcd_is_restored` |
 | [upgrade-condemns-disks-without-a-proof](bugs/upgrade-condemns-disks-without-a-proof.md) | `known_bug_a_new_disk_that_never_had_a_proof_is_served_after_the_upgrade` |
-| [unavailable-rolls-again](bugs/unavailable-rolls-again.md) | `known_bug_the_same_players_win_though_the_prize_is_out_of_reach_for_a_while`, `known_bug_players_cannot_choose_their_rolls_by_giving_up_those_that_wait` |
 | [upgrade-after-two-wrong-folders](bugs/upgrade-after-two-wrong-folders.md) | `known_bug_the_right_folder_is_served_though_its_note_and_etcd_are_of_two_wrong_ones` |
 | [waits-for-a-map](bugs/waits-for-a-map.md#what-is-left) | `known_bug_two_nodes_that_have_had_no_map_since_a_muster_outlive_a_death_and_a_restart` |
 | [refused-again-after-recover](bugs/refused-again-after-recover.md#what-is-left) | `known_bug_disks_that_were_given_up_are_not_missed_again_after_a_muster_that_came_to_nothing` |
@@ -156,6 +155,7 @@ Each is in the [known issues](../docs/limits.md). Its test runs with all the oth
 | [salvage-has-keys-twice](bugs/salvage-has-keys-twice.md) | A salvage had stale second values for the objects of slots that had moved |
 | [duplicate-uses-up-a-purchase, duplicate-uses-up-a-timer](bugs/duplicate-uses-up-a-purchase.md) | A paid purchase, a timer or a hook that broke a unique index was deleted |
 | [timers-unsettle-a-sound-task](bugs/timers-unsettle-a-sound-task.md) | A sound task was rejected for good while many timers were due |
+| [unavailable-rolls-again](bugs/unavailable-rolls-again.md) | Under overload a chance of 10% was 7.5%, and players could give up the rolls that waited |
 | [swapped-folder-accepts-the-loss](bugs/swapped-folder-accepts-the-loss.md) | A waiting node served an old state when its folder was swapped |
 | [full-disk-start-deletes-the-only-copy](bugs/full-disk-start-deletes-the-only-copy.md) | A refused start on a full disk deleted most objects |
 | [bad-bit-erases-the-last-write](bugs/bad-bit-erases-the-last-write.md) | A start cut off an answered write that had one bad bit |
@@ -781,6 +781,8 @@ write the change checks it. These verdicts come from reading the changes to test
 | `an_id_holds_for_its_whole_period_though_the_clock_is_put_forward_three_times` | It became `no_number_of_jumps_changes_the_life_of_an_id`, outside the test kit. And an id that format 7 listed goes after exactly 35 ticks, not 36. | **Stricter in its jumps, but it had lost three details,** which [a check](286-replaced-tests-checked-again.md) has put back. The old one used the kit's `outage` as a jump, and an outage must age ids. The new one has the same bounds, and a jump at every step. |
 | `a_panic_outside_any_handler_stops_the_node_though_a_runaway_has_the_lock_on_backtraces`, `a_node_whose_log_nobody_reads_still_stops_on_a_bug_or_a_signal` | The panic is on the admin port's thread, not on one that a handler has started. | **As strict,** and [checked](286-replaced-tests-checked-again.md). The old trigger was [a bug](bugs/thread-panic-kills-nodes.md). No assertion changed. |
 | `a_muster_during_a_rebuild_waits_for_the_newcomer_and_not_for_the_lost_node`, `a_muster_summons_a_node_that_is_on_the_roll_but_has_neither_its_disk_nor_a_seat` | A hung disk keeps the newcomer from catching up, where cut links did. The first test cuts them only after the power cut, so that the muster cannot hear the newcomer. | **The old setup was wrong, and the new one is as strict,** by its author, and by another AI model that read the change. Since `20c4c184` a node that reaches no other gets no seat, so neither rebuild began. Every demand is unchanged, and both now also check that the newcomer got no vote. |
+| `the_same_players_win_though_the_prize_is_out_of_reach_for_a_while`, `players_cannot_choose_their_rolls_by_giving_up_those_that_wait` | They are no longer expected to fail. Their players keep one session, and give a task up with `$expired`. | **The old setup was wrong,** by its author's reading: it wrote the session afresh with every task that it sent, which no player can do, and which would erase any cure that is stored. The troubles and the assertions are the same, and both fail without [the fix](bugs/unavailable-rolls-again.md). |
+| The simulator's restored worlds | They are founded at the time of the restore, as a real one is. They had no such time. | **The simulator was wrong,** by its author's reading: its cells could not tell a restored world from the first, as [bound tasks](740-a-draw-binds-its-task.md) need. No check changed. |
 
 **Still gentler than they could be.** No machine reboots while a dead node is on a roll, in the simulator or in `second-failure`, since that is [an open bug](bugs/death-and-reboot.md). And the simulator
 gives a drain under load more time if players make keys faster than the seed lets a cell move them. That is [an open bug](bugs/drain-is-outrun.md) too.

@@ -1,6 +1,6 @@
 # unavailable-rolls-again: under overload, a chance of 10% was still 7.5%
 
-**Open,** but for the spelling of arguments. Found by an AI model that tested the system and had not written it, in the fix of [busy-rolls-again](busy-rolls-again.md).
+**Fixed,** at the second attempt. Found by an AI model that tested the system and had not written it, in the fix of [busy-rolls-again](busy-rolls-again.md).
 
 ## How it showed
 
@@ -14,9 +14,12 @@ Dice also hashed the arguments' bytes. A client that encoded a task afresh after
 
 ## Fix
 
-The arguments are hashed in one spelling (`cell/src/leader/tasks/spelling.rs`).
+The arguments are hashed in one spelling (`cell/src/leader/run/spelling.rs`).
 
-## What was tried for the rest
+A task that has drawn and cannot finish is *bound*: it is written into its session, and is then never refused or given up. If too many of one name are bound, the others are refused before they run.
+[Page 740](../740-a-draw-binds-its-task.md) has the design, the other ways in which a draw was thrown away, and the figures.
+
+## What was tried first
 
 A process notes each task name that has needed an object after drawing a number. To set or cancel a timer counts, since that needs the account's quota. A task of such a name is told `busy` where it was `unavailable`, so it keeps its `seq`.
 It goes by the name, and not by the attempt, since a winner that was told `busy` may stop short of its roll the next time, or be given up in a cell that has never run it.
@@ -30,19 +33,15 @@ hands a player who has seen the rejection a known win, to use whenever the stake
 
 ## What it cost
 
-Each attempt copies its arguments. A task that is sent again across the upgrade may roll afresh.
-
-## What is left
-
-**A player can tell that a task waits, and give it up.** No cure exists while a roll decides which objects are needed. The runtime must roll to learn what to fetch, and then an outcome whose objects are away differs
-from one that commits at once: by a rejection, by `busy`, or by silence. If the player can withdraw the task, it has chosen among rolls. If it cannot, it knows a roll before that commits, and can
-change what the task will read from another session. To make all outcomes wait alike takes the objects of all, which only the handler knows. So the manual says to ask for those first.
+Each attempt that draws copies its arguments. A bound task costs one more write of its session. In an outage its player waits, and tasks of its name may be refused though they would not have needed the lost cell.
+On a full disk every task that draws gets `busy`. [Page 740](../740-a-draw-binds-its-task.md#what-it-costs) has the rest, and [what a player can still do](../740-a-draw-binds-its-task.md#what-is-left).
 
 ## Tests
 
-In `crates/cell/src/leader/tasks/scenes/dice.rs`, `a_task_that_is_encoded_afresh_keeps_its_dice` fails without the fix.
-`known_bug_the_same_players_win_though_the_prize_is_out_of_reach_for_a_while` and `known_bug_players_cannot_choose_their_rolls_by_giving_up_those_that_wait` are expected to fail.
+In `crates/cell/src/leader/scenes/dice.rs`, `a_task_that_is_encoded_afresh_keeps_its_dice` fails without the one spelling.
+These fail if a draw is not noticed: `the_same_players_win_though_the_prize_is_out_of_reach_for_a_while` and `players_cannot_choose_their_rolls_by_giving_up_those_that_wait` there,
+thirteen tests in `scenes/bindings.rs`, one in `batch/tests.rs`, and all four in the simulator's `tests/scenarios/gambling.rs`.
 
 ## Attempts to break it
 
-An AI model that had not written the fix only read the change to the spelling of arguments, and saw no fault.
+An AI model that had not written the fix only read the change to the spelling of arguments, and saw no fault. Binding has had no such attack yet.

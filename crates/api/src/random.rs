@@ -19,7 +19,7 @@ impl<'a> Stream<'a> {
     }
 
     fn draw<R>(&self, draw: impl FnOnce(&mut SmallRng) -> R) -> R {
-        draw(self.generator.borrow_mut().get_or_insert_with(|| SmallRng::seed_from_u64(self.seed.get())))
+        draw(self.generator.borrow_mut().get_or_insert_with(|| SmallRng::seed_from_u64(self.seed.draw())))
     }
 }
 

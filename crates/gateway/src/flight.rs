@@ -13,6 +13,9 @@ use unzoned_wire::{CellId, Time};
 /// A request this old may have travelled to any cell, so any change of leader may have dropped it.
 const TRAVEL_TIME: Duration = Duration::from_millis(20);
 
+/// A task that its draw has bound is sent again for as long as it waits. Beyond this many copies, those that tell nothing are forgotten.
+const MANY_COPIES: usize = 32;
+
 pub(crate) struct Flight {
     pub born_us: u64,
     /// When it began, or a task of it last finished or was said to be getting on.
@@ -138,7 +141,28 @@ impl Flight {
     pub fn refused(&mut self, ticket: u32, seq: Seq) -> Option<(Seq, bool)> {
         let copy = self.copies.iter_mut().find(|copy| copy.ticket == ticket)?;
         copy.refused_from = copy.refused_from.max(Some(seq));
+        let below = copy.runs_below();
+        if self.copies.len() > MANY_COPIES {
+            self.copies
+                .retain(|it| it.ticket == ticket || it.refused_from.is_none() || it.runs_below() > below);
+        }
         let from = self.copies.iter().map(Sent::runs_below).max()?;
         Some((from, self.copies.iter().all(|copy| copy.refused_from.is_some() || copy.end <= seq)))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_task_that_one_refusal_has_spared_is_never_refused_and_its_copies_do_not_pile_up() {
+        let mut flight = Flight::new(Time(0), 0);
+        for ticket in 1..1000 {
+            flight.sent(Time(0), ticket, CellId(0), 5..7, Duration::ZERO);
+            let refused_from = if ticket == 1 { 6 } else { 5 };
+            assert_eq!(flight.refused(ticket, refused_from), Some((6, true)));
+        }
+        assert!(flight.copies.len() <= MANY_COPIES + 1);
     }
 }

@@ -228,6 +228,7 @@ impl World {
         setup.policy.nodes = setup.policy.replicas + dice.below(3);
         setup.shares = vec![dice.pick(&[1, 1, 2]); setup.policy.nodes];
         (setup.nodes, setup.policy.restored) = (setup.policy.nodes, true);
+        setup.policy.founded_us = Some(wall_us);
         let mut world = World::new(setup);
         for node in world.cluster.node_ids() {
             let behind = wall_us - world.cluster.node(node).machine.clock.read(0).wall_us.min(wall_us);

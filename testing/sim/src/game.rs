@@ -76,6 +76,7 @@ pub fn handlers() -> Handlers {
         .task(look)
         .task(glance)
         .task(roll)
+        .task(crate::gambling::gamble)
         .task(chase)
         .task(bid)
         .task(mint)

@@ -24,6 +24,7 @@ mod faults;
 mod folders;
 mod following;
 mod forks;
+mod gambling;
 mod game;
 mod guests;
 mod hooks;

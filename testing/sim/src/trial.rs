@@ -39,6 +39,7 @@ pub fn run(setup: Setup) -> Outcome {
     let failure = trace::catch(|| {
         world.storm();
         world.finish();
+        world.count_draws();
         world.judge_backups();
         if world.cluster.setup.chores.as_ref().is_some_and(|chores| chores.disaster) {
             world.lose_majority();

@@ -48,6 +48,8 @@ pub enum Kind {
     Churn,
     /// Values of 1 MB, some of which are mostly read.
     Huge,
+    /// Draws that decide which lists are needed: bound tasks.
+    Gamble,
 }
 
 #[derive(Clone, Debug)]
@@ -112,6 +114,7 @@ impl Workload {
                         | Kind::Look
                         | Kind::Churn
                         | Kind::Huge
+                        | Kind::Gamble
                 )
             })
             .collect();
@@ -161,6 +164,16 @@ impl Workload {
             Kind::Auction => return Order::new(mark, game::bid(mark, self.many as u64), &[]),
             Kind::Collections => return crate::collections::order(dice, mark, self.many),
             Kind::Christen => return unruly::order(mark, Unruly::Christen(dice.pick(&[1, 3, 6]))),
+            Kind::Gamble => {
+                let tables = some(dice, "many", self.many, &[0, 0, 1]);
+                let (family, size) = dice.pick(&[("few", self.few), ("many", self.many), ("hot", 2)]);
+                let prize = named(family, dice.below(size)).name().into();
+                return crate::gambling::order(
+                    mark,
+                    tables.iter().map(|it| it.name().into()).collect(),
+                    prize,
+                );
+            }
             Kind::Look => {
                 let (family, size) = dice.pick(&[("few", self.few), ("many", self.many), ("hot", 2)]);
                 let lists = some(dice, family, size, &[1, 1, 1, 2]);

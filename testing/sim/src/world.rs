@@ -46,6 +46,7 @@ impl World {
     pub fn new(setup: Setup) -> World {
         trace::install_hook();
         trace::enter(0, None);
+        crate::gambling::forget_draws();
         let record = Record::new(&setup);
         World {
             recording: Recording::new(setup.seed),

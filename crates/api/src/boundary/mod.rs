@@ -201,6 +201,11 @@ pub struct Call<'a> {
 pub trait Seed {
     /// It is the same each time.
     fn get(&self) -> u64;
+
+    /// The same, for numbers that the handler will see. What the task goes on to do may depend on them.
+    fn draw(&self) -> u64 {
+        self.get()
+    }
 }
 
 impl Seed for u64 {

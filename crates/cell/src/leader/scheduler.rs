@@ -25,6 +25,7 @@ use crate::Time;
 use crate::leader::batch::Batches;
 use crate::leader::gate::arrivals::Arrivals;
 use crate::leader::gate::asks::Asks;
+use crate::leader::gate::bindings::Bindings;
 use crate::leader::gate::crowds::{Crowds, HotSpots};
 use crate::leader::gate::departures::Departures;
 use crate::leader::route::job::Job;
@@ -72,6 +73,7 @@ pub(crate) struct Runner {
     /// How often the new world's handler has been rejected. Each try after that is another task.
     pub false_starts: u64,
     pub hot_spots: HotSpots,
+    pub bindings: Bindings,
 }
 
 impl Scheduler {
@@ -87,6 +89,7 @@ impl Scheduler {
                 rng: SmallRng::seed_from_u64(seed),
                 false_starts: 0,
                 hot_spots: HotSpots::default(),
+                bindings: Bindings::default(),
             },
             ringer: Ringer::new(draft),
             arrivals: Arrivals::default(),

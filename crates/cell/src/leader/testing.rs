@@ -13,7 +13,7 @@ use super::peers::Peers;
 use crate::packet::{Body, CellMessage, Input, LeaderNews, Message};
 use crate::state::books::Books;
 use crate::wire::mail::Mail;
-use crate::{CellId, Config, Layout, NodeId, Now, Time};
+use crate::{CellId, Config, Layout, NodeId, Now, Time, Workers};
 
 pub const A: CellId = CellId(0);
 pub const B: CellId = CellId(1);
@@ -61,6 +61,19 @@ impl<F: Fn(&Call, &mut dyn Host) -> Result<Effects, Rejection> + Send + Sync> Lo
 
     fn patience(&self) -> Option<Patience> {
         None
+    }
+}
+
+/// Has batches run as if on several threads.
+pub struct OneThread(pub Arc<dyn Logic>);
+
+impl Workers for OneThread {
+    fn threads(&self) -> usize {
+        2
+    }
+
+    fn run(&self, _: usize, _: bool, work: &(dyn Fn(&dyn Logic) + Sync)) {
+        work(&*self.0)
     }
 }
 

@@ -14,7 +14,7 @@ use super::takeover::{self, Offers};
 use crate::encoding::{append, length, put_numbers, take_number, take_text};
 use crate::finding::SessionRecord;
 use crate::planted::{self, Bug};
-use crate::request::{Answer, Connection, Identity, MAX_UNACKNOWLEDGED, Outcome, SESSION_KIND, Seq};
+use crate::request::{Answer, Connection, Identity, MAX_UNACKNOWLEDGED, Outcome, SESSION_KIND, Seq, Task};
 use crate::{GatewayId, NodeId, Now};
 
 /// A session with this many bytes of answers unacknowledged runs no more tasks.
@@ -47,8 +47,17 @@ pub(crate) struct Session {
     pub hooks: HookSet,
     /// The runtime has refused the hook that its alarm was to run, and it has not been used since.
     pub is_stuck: bool,
-    /// What it has told programs that asked to take it over. It is stored at the very end, unless none has.
+    /// What it has told programs that asked to take it over. It is stored after those, unless it and all after it are empty.
     offers: Offers,
+    /// Task `next`, if [its draw has bound it](crate::leader::run::binding). It is stored at the very end.
+    bound: Option<Box<Bound>>,
+}
+
+#[derive(Debug, Serialize, Deserialize)]
+struct Bound {
+    task: Task,
+    /// The [world](takeover::world_of) in which it was bound.
+    world: u64,
 }
 
 /// They stay encoded, since few are ever read again.
@@ -109,6 +118,7 @@ impl Session {
             hooks: HookSet::default(),
             is_stuck: false,
             offers: Offers::default(),
+            bound: None,
         }
     }
 
@@ -130,7 +140,8 @@ impl Session {
         let (presence, rest) = postcard::take_from_bytes(rest).ok()?;
         let ((hooks, resume, is_stuck), rest) = take_unless_ended::<(_, Option<StoredResume>, _)>(rest)?;
         let (last, rest) = take_unless_ended(rest)?;
-        let (run, _) = take_unless_ended(rest)?;
+        let (run, rest) = take_unless_ended(rest)?;
+        let bound = if rest.is_empty() { None } else { Some(read_bound(rest, next)?) };
         Some(Session {
             identity: Identity { account: account.into(), operator: operator == 1 },
             connection: Connection { gateway, number },
@@ -145,6 +156,7 @@ impl Session {
             hooks: HookSet(hooks),
             is_stuck,
             offers: Offers { last, run },
+            bound,
         })
     }
 
@@ -160,6 +172,10 @@ impl Session {
 
     pub fn acknowledged_in(value: &Value) -> Option<Seq> {
         oldest_answer(value.bytes())?.0.checked_sub(1)
+    }
+
+    pub fn next_in(value: &Value) -> Option<Seq> {
+        take_head(&mut &value.bytes()[..]).map(|(_, [.., next, _])| next)
     }
 
     pub fn to_value(&self) -> Value {
@@ -181,7 +197,8 @@ impl Session {
         ];
         let resume = StoredResume { unused: [0; 4], highest: self.highest_resume };
         let trailer = (self.hooks.0, (resume.highest > 0).then_some(resume), self.is_stuck);
-        let offer = Some((self.offers.last, self.offers.run)).filter(|&(last, _)| last > 0);
+        let offer =
+            Some((self.offers.last, self.offers.run)).filter(|&(last, _)| last > 0 || self.bound.is_some());
         let trailer = (offer.is_some() || trailer != (0, None, false)).then_some(trailer);
         // With no room to spare, the buffer is taken over as it is.
         let (room, more_room) = (&mut [0; 10], &mut [0; 100]);
@@ -190,13 +207,15 @@ impl Session {
             + length(presence)
             + answers.encoded.len()
             + trailer.as_ref().map_or(0, length)
-            + offer.as_ref().map_or(0, length);
+            + offer.as_ref().map_or(0, length)
+            + self.bound.as_ref().map_or(0, length);
         let mut bytes = Vec::with_capacity(length);
         head.into_iter().for_each(|part| bytes.extend_from_slice(part));
         bytes.extend_from_slice(&answers.encoded);
         append(&mut bytes, presence);
         trailer.iter().for_each(|trailer| append(&mut bytes, trailer));
         offer.iter().for_each(|offer| append(&mut bytes, offer));
+        self.bound.iter().for_each(|bound| append(&mut bytes, bound));
         Value::new(bytes.into())
     }
 
@@ -266,6 +285,21 @@ impl Session {
         self.epoch == epoch && (self.connection == connection || planted::is(Bug::TaskAfterResume))
     }
 
+    pub fn bind(&mut self, task: Task, start: Start) {
+        self.bound = Some(Box::new(Bound { task, world: takeover::world_of(start) }));
+    }
+
+    #[inline]
+    pub fn bound(&self) -> Option<&Task> {
+        self.bound.as_ref().map(|bound| &bound.task)
+    }
+
+    /// A restore or a recovery frees a bound task. The lost world may have answered it, and only a session that lacks it
+    /// shows its client that.
+    pub fn free_unless_bound_in(&mut self, start: Start) {
+        self.bound.take_if(|bound| bound.world != takeover::world_of(start));
+    }
+
     pub fn note_use(&mut self, now: Now) {
         (self.used_ms, self.is_stuck) = (now.wall_ms(), false);
     }
@@ -328,6 +362,7 @@ impl Session {
         append(&mut self.answers.encoded, answer);
         self.answers.count += 1;
         self.next += 1;
+        self.bound = None;
     }
 
     pub fn unacknowledged_bytes(&self) -> usize {
@@ -367,6 +402,11 @@ fn take_head<'a>(rest: &mut &'a [u8]) -> Option<(&'a str, Numbers)> {
 #[inline]
 fn take_unless_ended<'a, T: Deserialize<'a> + Default>(bytes: &'a [u8]) -> Option<(T, &'a [u8])> {
     if bytes.is_empty() { Some((T::default(), bytes)) } else { postcard::take_from_bytes(bytes).ok() }
+}
+
+#[cold]
+fn read_bound(bytes: &[u8], next: Seq) -> Option<Box<Bound>> {
+    postcard::from_bytes(bytes).ok().filter(|bound: &Bound| bound.task.seq == next).map(Box::new)
 }
 
 /// Of the first so many answers.
@@ -414,6 +454,23 @@ mod tests {
         assert_eq!(session.to_value().bytes()[..], stored);
         session.hooks = HookSet(5);
         assert_eq!(Session::from_value(&session.to_value()).unwrap().hooks, HookSet(5));
+    }
+
+    #[test]
+    fn a_session_is_stored_as_in_format_9_except_while_a_task_is_bound() {
+        let plain = [1, b'7', 0, 1, 0, 1, 0, 1, 1, 0, 2, 1, 0, 1, b'1', 3];
+        let with_offer = [&plain[..], &[5, 1, 0, 0, 0, 0, 7, 0], &[0x80, 0x80, 0x80, 1, 8, 9]].concat();
+        for stored in [&plain[..], &with_offer] {
+            let mut session = Session::from_value(&Value::new(stored.to_vec().into())).unwrap();
+            assert_eq!((session.bound(), &session.to_value().bytes()[..]), (None, stored));
+            let task = Task { seq: 2, name: "dig".into(), args: b"\x80"[..].into(), id: Some("a".into()) };
+            session.bind(task.clone(), Start::default());
+            let mut session = Session::from_value(&session.to_value()).unwrap();
+            session.free_unless_bound_in(Start::default());
+            assert_eq!(session.bound(), Some(&task));
+            session.free_unless_bound_in(restored_at(1 << 50));
+            assert_eq!(&session.to_value().bytes()[..], stored);
+        }
     }
 
     #[test]

@@ -54,7 +54,7 @@ impl Offers {
 }
 
 /// Changes with each restore and each recovery.
-fn world_of(start: Start) -> u64 {
+pub(super) fn world_of(start: Start) -> u64 {
     start.restore.wrapping_add(start.recovery)
 }
 

@@ -152,7 +152,7 @@ impl Requests {
         let &Request { connection: Connection { gateway, number }, ticket, born_us, ref work } = request;
         assert_eq!(gateway, self.gateway, "a batch has one gateway's requests");
         match *work {
-            Work::Tasks { ref session, epoch, ack, ref tasks } => self.push_tasks(
+            Work::Tasks { ref session, epoch, ack, ref tasks, .. } => self.push_tasks(
                 Header { connection: number, ticket, born_us, session: session.as_str(), epoch, ack },
                 tasks.iter().map(TaskRef::from),
             ),
@@ -238,7 +238,7 @@ impl<'h> Header<'h> {
     pub fn to_request<'a>(self, gateway: GatewayId, tasks: impl Iterator<Item = TaskRef<'a>>) -> Request {
         let Header { connection: number, ticket, born_us, session, epoch, ack } = self;
         let tasks = tasks.map(Task::from).collect();
-        let work = Work::Tasks { session: session.into(), epoch, ack, tasks };
+        let work = Work::Tasks { session: session.into(), epoch, ack, tasks, spared: 0 };
         Request { connection: Connection { gateway, number }, ticket, born_us, work }
     }
 }
@@ -389,9 +389,10 @@ mod tests {
                 epoch: 1,
                 ack: 0,
                 tasks: [task(1, None), task(2, Some("x"))].into(),
+                spared: 0,
             },
             Work::Drop { session: session() },
-            Work::Tasks { session: session(), epoch: 2, ack: 2, tasks: [].into() },
+            Work::Tasks { session: session(), epoch: 2, ack: 2, tasks: [].into(), spared: 0 },
         ];
         let connection = Connection { gateway: GATEWAY, number: u64::MAX };
         let sent = Vec::from(works.map(|work| Request { connection, ticket: 3, born_us: 4, work }));

@@ -63,7 +63,8 @@ pub enum Work {
     /// Tasks in rising order, and the client's `ack`. Each is answered by `Finished` or `Forgotten`, until a
     /// `Busy`, `Superseded`, `Dropped` or `UnknownSession` ends the request. With no tasks, it keeps the session
     /// from expiring, and is answered by `Alive`. A task that takes long to find its objects is too, meanwhile.
-    Tasks { session: Key, epoch: u64, ack: Seq, tasks: VecDeque<Task> },
+    /// `spared` is 0 until a cell [sets it](Request::spare).
+    Tasks { session: Key, epoch: u64, ack: Seq, tasks: VecDeque<Task>, spared: Seq },
     /// The connection has ended. Answered by `Dropped`, `UnknownSession` or `Busy`.
     Drop { session: Key },
     /// Answered by `LoggedOut`, or refused as `Tasks` are. A second copy finds an `UnknownSession`.
@@ -177,10 +178,19 @@ impl Request {
         }
     }
 
+    /// This task has been written into its session, and will run whatever becomes of the request. So no refusal includes it.
+    pub fn spare(&mut self, seq: Seq) {
+        if let Work::Tasks { spared, .. } = &mut self.work {
+            *spared = seq.max(*spared);
+        }
+    }
+
     /// The outcome that refuses all that is left of it.
     pub fn busy(&self) -> Outcome {
         match &self.work {
-            Work::Tasks { tasks, .. } => Outcome::Busy { seq: tasks.front().map_or(0, |task| task.seq) },
+            Work::Tasks { tasks, spared, .. } => {
+                Outcome::Busy { seq: tasks.front().map_or(0, |task| task.seq.max(spared + 1)) }
+            }
             Work::Watch { .. } | Work::WatchHere { .. } => Outcome::Verdict(Verdict::Busy),
             Work::Query { .. } => Outcome::Ran(Box::new(Run::Busy)),
             _ => Outcome::Busy { seq: 0 },

@@ -17,6 +17,7 @@ mod failovers;
 mod forks;
 mod full_cells;
 mod full_disks;
+mod gambling;
 mod given_twice;
 mod growing;
 mod hooks;

@@ -95,6 +95,7 @@ impl Dispatch<'_> {
                     self.note_sample(&samples[nth], &mut touched[samples[nth].touched.clone()])
                 }
                 Deed::Used(key, access, count) => _ = objects.note_use(now, &key, access, count),
+                Deed::Bound(task) => jobs.runner.bindings.note(now, *task),
                 Deed::Newcomer(account) if placement.balance.packing.works_alone(draft.here()) => {
                     placement.newcomers.push(account)
                 }

@@ -82,7 +82,7 @@ impl Lane {
         self.clear();
         let (scene, mut items) = (&batch.scene, self.prepare(batch, logic, share));
         let Lane { uses, deeds, results, .. } = self;
-        let mut desk = Desk { scene, logic, uses, deeds, rng: SmallRng::seed_from_u64(share.seed) };
+        let mut desk = Desk { scene, logic, uses, deeds, rng: SmallRng::seed_from_u64(share.seed), owed: 0 };
         let stopwatch = &batch.stopwatch(share);
         for (nth, item) in items.iter_mut().filter(|item| !item.waits_for_turn).enumerate() {
             if nth == 0 || !stopwatch.is_up() {
@@ -100,10 +100,12 @@ impl Lane {
             if order.is_full() {
                 item.throw_away(&mut desk);
             } else if item.run.as_ref().map_or(item.waits_for_turn, is_overtaken) {
+                // What a task has drawn may be why it is overtaken, so it is not left to be refused.
+                desk.owed = item.run.as_ref().map_or(0, |run| run.outcome.drawn);
                 item.throw_away(&mut desk);
                 let has_time =
                     order.has_time() && !(std::mem::replace(&mut has_begun, true) && stopwatch.is_up());
-                if has_time {
+                if has_time || desk.owed > 0 {
                     let run = item.run(&mut desk, Some(&order), stopwatch);
                     run.has_conflicted = batch.is_parallel
                         && desk.uses[run.uses.clone()].iter().any(|it| order.is_written(it));

@@ -236,6 +236,7 @@ impl Dispatch<'_> {
             objects: objects.snapshot(),
             waiting: &jobs.waiting,
             mint: &runner.mint,
+            bindings: &runner.bindings,
             config: &cx.config,
             term: peers.term(),
             patience: runner.patience,

@@ -5,9 +5,10 @@ use std::time::Duration;
 use unzoned_api::Key;
 use unzoned_api::host::{Access, Call, Effects, Host, Logic, Rejection, Value};
 
+use crate::leader::Stopwatch;
 use crate::leader::scheduler::Dispatch;
 use crate::leader::scheduler::Scheduler;
-use crate::leader::testing::{A, Bench, Game};
+use crate::leader::testing::{A, Bench, Game, OneThread, clock, work_for};
 use crate::packet::Body;
 use crate::request::{Connection, Header, Identity, Outcome, Requests, TaskRef};
 use crate::state::session::Session;
@@ -49,6 +50,23 @@ fn play(tasks: &[(u64, u64, [u8; 2])]) -> (Vec<u8>, u64) {
 
 /// Runs the tasks on counters that begin with these values, and commits nothing.
 fn run_on(game: Arc<dyn Logic>, value_of: impl Fn(u8) -> Vec<u8>, tasks: &[(u64, u64, [u8; 2])]) -> Bench {
+    let (mut bench, requests) = bench_for(&game, value_of, tasks);
+    let Bench { cx, objects, peers } = &mut bench;
+    let jobs = &mut Scheduler::new(cx, &objects.draft, game, 1);
+    let (placement, broker) = (&mut Default::default(), &mut Default::default());
+    let mut dispatch = Dispatch { cx, objects, peers, placement, broker, jobs };
+    dispatch.handle_requests(requests);
+    while dispatch.jobs.has_work(&dispatch.objects.draft) {
+        dispatch.work();
+    }
+    bench
+}
+
+fn bench_for(
+    game: &Arc<dyn Logic>,
+    value_of: impl Fn(u8) -> Vec<u8>,
+    tasks: &[(u64, u64, [u8; 2])],
+) -> (Bench, Requests) {
     let (mut bench, mut requests) = (Bench::new(A), Requests::new(GATEWAY));
     let Bench { cx, objects, .. } = &mut bench;
     cx.workers = Some(Box::new(RealThreads(game.clone())));
@@ -65,15 +83,7 @@ fn run_on(game: Arc<dyn Logic>, value_of: impl Fn(u8) -> Vec<u8>, tasks: &[(u64,
         requests.push_tasks(header, [TaskRef { seq, name: "count", args, id: None }]);
     }
     bench.commit();
-    let Bench { cx, objects, peers } = &mut bench;
-    let jobs = &mut Scheduler::new(cx, &objects.draft, game, 1);
-    let (placement, broker) = (&mut Default::default(), &mut Default::default());
-    let mut dispatch = Dispatch { cx, objects, peers, placement, broker, jobs };
-    dispatch.handle_requests(requests);
-    while dispatch.jobs.has_work(&dispatch.objects.draft) {
-        dispatch.work();
-    }
-    bench
+    (bench, requests)
 }
 
 fn replies_of(mut bench: Bench) -> (Vec<u8>, u64) {
@@ -137,6 +147,31 @@ fn a_sessions_requests_in_one_batch_run_once_each_and_in_order() {
         play(&[(1, 2, [0, 0]), (1, 1, [0, 0]), (1, 1, [0, 0]), (1, 3, [0, 0])]),
         (vec![1, 1, 2, 3], 3)
     );
+}
+
+#[test]
+fn a_task_that_has_drawn_and_is_overtaken_runs_again_though_the_batch_is_out_of_time() {
+    let left_by_a_batch = |draws: bool| {
+        let game: Arc<dyn Logic> = Arc::new(Game(move |call: &Call, host: &mut dyn Host| {
+            _ = draws.then(|| call.seed.draw());
+            // Only the runs in a turn are slow.
+            let is_again = host.get(&counter(0), Access::Write).unwrap().unwrap().bytes()[0] > 0;
+            work_for(if is_again { 20 } else { 0 });
+            count(call, host)
+        }));
+        let tasks = Vec::from_iter((1..=5).map(|n| (n, 1, [0, 0])));
+        let (mut bench, requests) = bench_for(&game, |_| vec![0], &tasks);
+        (bench.cx.stopwatch, bench.cx.work_clock) = (Stopwatch::new(clock), clock);
+        bench.cx.workers = Some(Box::new(OneThread(game.clone())));
+        let Bench { cx, objects, peers } = &mut bench;
+        let jobs = &mut Scheduler::new(cx, &objects.draft, game, 1);
+        let (placement, broker) = (&mut Default::default(), &mut Default::default());
+        let mut dispatch = Dispatch { cx, objects, peers, placement, broker, jobs };
+        dispatch.handle_requests(requests);
+        dispatch.run_batch(true);
+        dispatch.jobs.arrivals.count(usize::MAX)
+    };
+    assert_eq!([false, true].map(left_by_a_batch), [3, 0]);
 }
 
 /// Each task mints a name before it counts. Returns the names of those that have run twice.

@@ -2,6 +2,7 @@
 
 pub(super) mod arrivals;
 pub(super) mod asks;
+pub(super) mod bindings;
 pub(super) mod crowds;
 pub(super) mod departures;
 mod fullness;

@@ -6,7 +6,7 @@
 //! ```
 //!
 //! The task takes effect when the owner runs it. That is after the session's last task has run, and before its next.
-//! If it would write, or needs anything that the owner lacks, it is declined, and gathers its objects as any other does.
+//! If it would write or draw, or needs anything that the owner lacks, it is declined, and gathers its objects as any other does.
 
 use rand::Rng;
 use unzoned_api::host::{Access, Origin, Seed};

@@ -9,10 +9,10 @@ use unzoned_api::host::{Access, Origin, RESTORED, Rejection, Timer, Value};
 
 use super::deeds::Deed;
 use super::outcome::Halt;
-use super::presence;
 use super::ringer::SHEET_KIND;
 use super::runner::{self, Assignment};
 use super::serving::Serving;
+use super::{binding, presence};
 use crate::leader::Context;
 use crate::leader::objects::Objects;
 use crate::query::Step;
@@ -34,7 +34,9 @@ pub(crate) fn answer(serving: &mut Serving, alarm: &Alarm, set_by: CellId) -> Re
     let now_ms = serving.scene.now.wall_ms().max(alarm.due_ms);
     if let Some(value) = serving.require(&alarm.key, Access::Write)? {
         if alarm.key.kind() == SESSION_KIND {
-            let session = Session::from_value(&value).filter(|session| session.alarm_ms == alarm.due_ms);
+            let mut session = Session::from_value(&value);
+            session.iter_mut().try_for_each(|session| binding::finish(serving, &alarm.key, session))?;
+            let session = session.filter(|session| session.alarm_ms == alarm.due_ms);
             session.map_or(Ok(()), |session| presence::look_in(serving, &alarm.key, session, now_ms))?;
         } else if alarm.key.kind() == SHEET_KIND {
             serving.txn.deed(Deed::OpenSheet(value));
@@ -71,7 +73,10 @@ pub(crate) fn answer_early(serving: &mut Serving, alarm: &Alarm) -> Result<(), H
 /// The alarm will ring again, later each time.
 pub(crate) fn note_stuck(cx: &mut Context, objects: &Objects, Alarm { due_ms, key }: &Alarm, why: String) {
     let value = objects.get(key, Access::Read).and_then(Option::as_ref);
-    let of_session = |value| Session::from_value(value).map(|it| ("(hook)".into(), it.identity.account));
+    let of_session = |value| {
+        let session = Session::from_value(value)?;
+        Some((session.bound().map_or("(hook)".into(), |task| task.name.clone()), session.identity.account))
+    };
     let of_timer = |value| Timer::from_value(value).map(|it| (it.name, it.caller));
     let names = value.and_then(|it| if key.kind() == SESSION_KIND { of_session(it) } else { of_timer(it) });
     let (task, caller) = names.unwrap_or(("(unknown)".into(), "".into()));

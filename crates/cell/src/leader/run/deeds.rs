@@ -10,7 +10,7 @@ use unzoned_api::host::{Access, Rejection, Value};
 use super::mint::Ticket;
 use crate::leader::Context;
 use crate::observe::diary::Story;
-use crate::request::Responses;
+use crate::request::{Responses, Seq};
 use crate::state::books::{Alarm, Ring};
 use crate::wire::errand::Needs;
 use crate::wire::mail::Unnumbered;
@@ -48,6 +48,8 @@ pub(crate) enum Deed {
     Used(Key, Access, u8),
     /// Only this run knows the name. If the run is thrown away, that goes back to the mint.
     Minted(Ticket, Key),
+    /// A task of this name waits, [bound](super::binding) in this session under this number.
+    Bound(Box<(SmolStr, Key, Seq)>),
     Newcomer(SmolStr),
     Count(Event),
     /// The timer or the hook stays pending, for this reason.

@@ -7,6 +7,8 @@
 //! The hash is keyed with the world's secret, so a player cannot foresee a seed. It covers the name and the arguments, so
 //! a refusal says nothing about another task that could be sent in its place.
 
+use std::cell::Cell;
+
 use siphasher::sip::SipHasher13;
 use unzoned_api::Key;
 use unzoned_api::host::{Origin, Seed};
@@ -24,6 +26,33 @@ pub(crate) struct Throw<'a> {
     pub name: &'a str,
     pub args: &'a [u8],
     pub origin: Origin,
+}
+
+/// A seed that shows whether the handler has drawn from it.
+pub(super) struct Watched<S> {
+    seed: S,
+    is_drawn: Cell<bool>,
+}
+
+impl<S> Watched<S> {
+    pub fn new(seed: S) -> Watched<S> {
+        Watched { seed, is_drawn: Cell::new(false) }
+    }
+
+    pub fn is_drawn(&self) -> bool {
+        self.is_drawn.get()
+    }
+}
+
+impl<S: Seed> Seed for Watched<S> {
+    fn get(&self) -> u64 {
+        self.seed.get()
+    }
+
+    fn draw(&self) -> u64 {
+        self.is_drawn.set(true);
+        self.seed.get()
+    }
 }
 
 impl Seed for Throw<'_> {

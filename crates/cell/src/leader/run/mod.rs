@@ -5,6 +5,7 @@
 
 pub(super) mod alarms;
 mod attempt;
+pub(super) mod binding;
 pub(super) mod deeds;
 pub(super) mod dice;
 mod live;

@@ -13,6 +13,8 @@ pub(crate) struct Outcome {
     pub done: usize,
     pub committed: usize,
     pub rejected: usize,
+    /// How many of a request's tasks there are up to the last that has drawn.
+    pub drawn: usize,
     /// `None` if the work is finished.
     pub rest: Option<Box<Rest>>,
 }
@@ -32,7 +34,7 @@ pub(crate) enum Halt {
     Yields,
     /// It has done what it came for. The rest is for this cell, which has lent the session.
     GoesHome(CellId),
-    /// The runtime has refused it. The job ends. A timer or a hook stays pending, and another job tries again.
+    /// The runtime has refused it. The job ends. A timer, a hook or a bound task stays pending, and another job tries again.
     PutOff,
 }
 
@@ -54,6 +56,8 @@ pub(crate) struct Go {
     /// The job has gone on to another task, so its turn starts afresh.
     pub is_another_turn: bool,
     pub seq: Option<Seq>,
+    /// The same, if that task is [bound](super::binding), and otherwise 0.
+    pub bound: Seq,
     pub minted: Vec<Key>,
     /// Of the attempt that was abandoned, if any was.
     pub has_paused: Option<bool>,

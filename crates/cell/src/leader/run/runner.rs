@@ -11,20 +11,20 @@ use unzoned_api::{Key, code};
 
 use super::attempt::Attempt;
 use super::deeds::{Deed, Sample};
-use super::dice::Throw;
+use super::dice::{Throw, Watched};
 use super::outcome::Lack;
 use super::presence::check_endings;
 use super::quota::{self, Bill, Receipts};
 use super::room;
 use super::serving::Serving;
 use super::txn::Txn;
-use crate::Event;
 use crate::leader::placement::is_own;
 use crate::leader::route::job::Remote;
 use crate::planted::{self, Bug};
 use crate::request::Answer;
 use crate::state::books::Alarm;
 use crate::wire::errand::{Need, Needs};
+use crate::{Event, Fullness};
 
 /// A task that is ready to be tried.
 pub(crate) struct Assignment<'a> {
@@ -44,7 +44,7 @@ pub(crate) struct Assignment<'a> {
 pub(crate) struct Finished {
     pub answer: Answer,
     pub wrote: bool,
-    /// A disk is full, so it is as if the task had never come. The answer is only for timers and hooks.
+    /// A disk is full, or too many of its name are bound, so it is as if the task had never come. The answer is only for timers and hooks.
     pub lacks_room: bool,
 }
 
@@ -55,7 +55,9 @@ pub(crate) fn run(serving: &mut Serving, task: &Assignment) -> Result<Finished, 
     if turn.is_unsettled() {
         return Ok(give_up(serving, task));
     }
-    if let Remote::Answered(answer) = &turn.remote {
+    if let Remote::Answered(answer) = &turn.remote
+        && serving.go.bound == 0
+    {
         serving.txn.begin_attempt();
         serving.txn.count(Event::TasksWaited);
         serving.tally(answer.is_ok());
@@ -63,7 +65,7 @@ pub(crate) fn run(serving: &mut Serving, task: &Assignment) -> Result<Finished, 
         return Ok(Finished { answer: answer.clone(), wrote: false, lacks_room: false });
     }
     let (seq, count) = (serving.go.seq.expect("the task's turn has started"), serving.draw());
-    let seed = &Throw { secret: scene.config.secret, anchor, seq, name, args, origin };
+    let seed = &Watched::new(Throw { secret: scene.config.secret, anchor, seq, name, args, origin });
     let mut call = Call { name, args, caller, origin, now_ms: turn.luck.now_ms.unwrap_or(task.now_ms), seed };
     let mut attempt = Attempt::new(serving, Some(anchor));
     attempt.id = task.id.as_ref().or(task.timer.and(Some(anchor)));
@@ -88,6 +90,13 @@ pub(crate) fn run(serving: &mut Serving, task: &Assignment) -> Result<Finished, 
     let began = (weight > 0).then(scene.clock);
     let mut result = attempt.run(&call);
     let took = began.map_or(Duration::ZERO, |began| (scene.clock)() - began);
+    if seed.is_drawn() && matches!(origin, Origin::Player | Origin::Operator) {
+        // A disk may stay full for days. Rather than bind the outcomes that add to it, a full cell refuses all alike.
+        if scene.fullness >= Fullness::Full && attempt.serving.go.bound == 0 {
+            return Ok(without_room(serving));
+        }
+        attempt.serving.outcome.drawn = attempt.serving.outcome.done + 1;
+    }
     if origin == Origin::Operator {
         result = result.and_then(|it| check_endings(&mut attempt.serving.txn, &it).map(|()| it));
     }
@@ -97,8 +106,7 @@ pub(crate) fn run(serving: &mut Serving, task: &Assignment) -> Result<Finished, 
         && !lacks_objects
         && result.as_ref().is_ok_and(|it| !room::is_there_for(task, it, new_id, &mut attempt))
     {
-        serving.txn.count(Event::TasksWithoutRoom);
-        return Ok(Finished { answer: Err(room::refusal()), wrote: false, lacks_room: true });
+        return Ok(without_room(serving));
     }
     let has_timers = |effects: &Effects| effects.writes.iter().any(|(key, _)| quota::is_timer(key));
     let is_free = new_id.is_none() && task.timer.is_none() && !result.as_ref().is_ok_and(has_timers);
@@ -141,6 +149,11 @@ pub(crate) fn run(serving: &mut Serving, task: &Assignment) -> Result<Finished, 
             Ok(Finished { answer, wrote, lacks_room: false })
         }
     }
+}
+
+fn without_room(serving: &mut Serving) -> Finished {
+    serving.txn.count(Event::TasksWithoutRoom);
+    Finished { answer: Err(room::refusal()), wrote: false, lacks_room: true }
 }
 
 /// Says what the task needs, and leaves the leader what it takes to guess the rest.

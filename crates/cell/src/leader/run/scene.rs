@@ -1,6 +1,7 @@
 //! All that a run may look at. Any number of threads may do so at once, since nothing changes it until the batch has ended.
 
 use super::mint::Mint;
+use crate::leader::gate::bindings::Bindings;
 use crate::leader::objects::Snapshot;
 use crate::leader::peers::FullCells;
 use crate::leader::placement::Sampling;
@@ -14,6 +15,7 @@ pub(crate) struct Scene<'a> {
     pub objects: Snapshot<'a>,
     pub waiting: &'a Waiting,
     pub mint: &'a Mint,
+    pub bindings: &'a Bindings,
     pub config: &'a Config,
     pub term: u64,
     /// `None` if the game has no hooks.

@@ -12,9 +12,10 @@ use super::outcome::{Go, Halt};
 use super::runner::{self, Assignment, Finished};
 use super::scene::Scene;
 use super::txn::Txn;
-use super::{live, presence, rules};
+use super::{binding, live, presence, rules};
 use crate::leader::Stopwatch;
 use crate::leader::commit::Released;
+use crate::leader::gate::bindings::Excess;
 use crate::leader::route::job::{Phase, Turn};
 use crate::planted::Bug;
 use crate::request::{
@@ -35,6 +36,8 @@ pub(crate) struct Serving<'a> {
     pub scene: &'a Scene<'a>,
     pub logic: &'a dyn Logic,
     pub stopwatch: &'a Stopwatch,
+    /// See [`Desk::owed`](super::Desk::owed).
+    pub owed: usize,
     /// Picks the tasks that are sampled.
     pub rng: &'a mut SmallRng,
     pub txn: Txn<'a>,
@@ -57,7 +60,7 @@ impl Serving<'_> {
         let (&Request { connection, ticket, .. }, here) = (request, self.scene.objects.here());
         let asker = Asker { connection, ticket };
         let outcome = match &request.work {
-            Work::Tasks { session, epoch, ack, tasks } => {
+            Work::Tasks { session, epoch, ack, tasks, .. } => {
                 return self.serve_tasks(asker, session, (*epoch, *ack), tasks.iter().map(TaskRef::from));
             }
             // Orders go straight to the publisher, and are never a job.
@@ -209,7 +212,10 @@ impl Serving<'_> {
             } else if is_passing && *came_for.get_or_insert(task.name) != task.name {
                 result = Err(Halt::GoesHome(owner));
                 break;
-            } else if session.next > first && self.has_had_its_turn(session.next - first) {
+            } else if session.next > first
+                && self.outcome.done >= self.owed
+                && self.has_had_its_turn(session.next - first)
+            {
                 result = Err(Halt::Yields);
                 break;
             } else {
@@ -225,9 +231,9 @@ impl Serving<'_> {
                         session.finish(&finished.answer);
                         self.answer(asker, (owner, std::mem::take(&mut session_bytes)), task, finished);
                     }
-                    Err(needs) => {
-                        self.go.sender = Some(session.identity.clone());
-                        (result, keeps_alive) = (Err(needs.into()), self.has_long_been_quiet(session));
+                    Err(halt) => {
+                        self.go.sender = session.bound().is_none().then(|| session.identity.clone());
+                        (result, keeps_alive) = (Err(halt), self.has_long_been_quiet(session));
                         break;
                     }
                 }
@@ -258,30 +264,43 @@ impl Serving<'_> {
     }
 
     #[inline]
-    fn run_task(&mut self, key: &Key, session: &Session, task: TaskRef) -> Result<Finished, Needs> {
+    fn run_task(&mut self, key: &Key, session: &mut Session, task: TaskRef) -> Result<Finished, Halt> {
         self.start(task.seq);
-        let assignment = Assignment {
-            name: task.name,
-            args: task.args,
-            caller: &session.identity.account,
-            origin: if session.identity.operator { Origin::Operator } else { Origin::Player },
-            now_ms: self.scene.now.wall_ms(),
-            anchor: key,
-            id: task.id.map(|id| session.key_of_id(id)),
-            timer: None,
-        };
-        if self.turn.phase == Phase::Expired {
-            self.txn.count(Event::TasksUnavailable);
-            let message = "an object that the task needs could not be reached in time; nothing changed, so try again later";
-            let complaint = format!("{} cannot be reached", self.turn.story.last_wait());
-            return Ok(runner::reject(
-                self,
-                &assignment,
-                Rejection::new(unzoned_api::code::UNAVAILABLE, message),
-                Some(complaint),
-            ));
+        if binding::holds(self, session) {
+            return binding::run(self, key, session);
         }
-        runner::run(self, &assignment)
+        let assignment = assignment(self.scene, key, session, task);
+        let excess = self.scene.bindings.excess_of(task.name);
+        if self.turn.phase == Phase::Expired || excess.is_some() {
+            return Ok(self.turn_down(&assignment, excess));
+        }
+        match runner::run(self, &assignment) {
+            Ok(finished) if !finished.lacks_room => Ok(finished),
+            unfinished if self.outcome.drawn > self.outcome.done => {
+                Err(binding::bind(self, key, session, task, unfinished.err()))
+            }
+            unfinished => Ok(unfinished?),
+        }
+    }
+
+    /// The task is not run. With no `excess`, that is because its deadline has passed.
+    #[cold]
+    fn turn_down(&mut self, task: &Assignment, excess: Option<Excess>) -> Finished {
+        let message =
+            "an object that the task needs could not be reached in time; nothing changed, so try again later";
+        let (message, complaint) = match excess {
+            None => (message, format!("{} cannot be reached", self.turn.story.last_wait())),
+            Some(_) => (
+                "too many tasks of this name have drawn random numbers and are waiting; nothing changed, so try again later",
+                "too many of its name are bound, and get no further".into(),
+            ),
+        };
+        let rejection = Rejection::new(unzoned_api::code::UNAVAILABLE, message);
+        if let Some(Excess::UnderWay) = excess {
+            return Finished { answer: Err(rejection), wrote: false, lacks_room: true };
+        }
+        self.txn.count(Event::TasksUnavailable);
+        runner::reject(self, task, rejection, Some(complaint))
     }
 
     #[inline]
@@ -294,7 +313,9 @@ impl Serving<'_> {
     ) {
         let (Finished { answer, wrote, .. }, Asker { connection, ticket }, seq) = (finished, asker, task.seq);
         let mut path = self.path.finish(self.scene.now.time);
-        path.is_of_known_task = answer.is_ok() && task.id.is_none() || self.logic.has_task(task.name);
+        // A reply to an id, or that of a bound task, may be given under any name.
+        path.is_of_known_task =
+            answer.is_ok() && task.id.is_none() && self.go.bound == 0 || self.logic.has_task(task.name);
         (path.is_packed, path.session_bytes) = (self.scene.is_packed, session_bytes);
         let push = |responses: &mut Responses| match &answer {
             Ok(reply) => responses.push_committed(Committed {
@@ -355,9 +376,11 @@ impl Serving<'_> {
         Ok(self.require(key, Access::Write)?.filter(|_| Session::is_key(key)))
     }
 
-    #[inline]
-    fn session(&mut self, key: &Key) -> Result<Option<Session>, Needs> {
-        Ok(self.stored_session(key)?.as_ref().and_then(Session::from_value))
+    /// As it is once its bound task has finished.
+    fn session(&mut self, key: &Key) -> Result<Option<Session>, Halt> {
+        let mut session = self.stored_session(key)?.as_ref().and_then(Session::from_value);
+        session.iter_mut().try_for_each(|session| binding::finish(self, key, session))?;
+        Ok(session)
     }
 
     pub fn save(&mut self, key: &Key, session: &mut Session) {
@@ -387,6 +410,25 @@ impl Serving<'_> {
 impl Asker {
     fn response(self, session_at: CellId, outcome: Outcome, path: Path) -> Response {
         Response { connection: self.connection.number, ticket: self.ticket, session_at, outcome, path }
+    }
+}
+
+#[inline]
+pub(super) fn assignment<'t>(
+    scene: &Scene,
+    key: &'t Key,
+    session: &'t Session,
+    task: TaskRef<'t>,
+) -> Assignment<'t> {
+    Assignment {
+        name: task.name,
+        args: task.args,
+        caller: &session.identity.account,
+        origin: if session.identity.operator { Origin::Operator } else { Origin::Player },
+        now_ms: scene.now.wall_ms(),
+        anchor: key,
+        id: task.id.map(|id| session.key_of_id(id)),
+        timer: None,
     }
 }
 

@@ -42,13 +42,15 @@ pub(crate) struct Desk<'a> {
     pub uses: &'a mut Uses,
     pub deeds: &'a mut Deeds,
     pub rng: SmallRng,
+    /// The next run is to get through so many of its request's tasks, however long that takes.
+    pub owed: usize,
 }
 
 impl Work<'_> {
     /// Runs it on the snapshot, or after all that is in the `order`. A request starts no further task once the stopwatch is up.
     #[inline]
     pub fn run(&self, desk: &mut Desk, order: Option<&Order>, stopwatch: &Stopwatch) -> Outcome {
-        let &mut Desk { scene, logic, ref mut uses, ref mut deeds, ref mut rng } = desk;
+        let &mut Desk { scene, logic, ref mut uses, ref mut deeds, ref mut rng, ref mut owed } = desk;
         let (mut path, first_turn) = (Path::default(), &scene.first_turn);
         let (age, turn) = match *self {
             Work::Arrival { since, header, .. } => {
@@ -63,7 +65,8 @@ impl Work<'_> {
         };
         let go = Go { seq: turn.seq, minted: turn.luck.minted.clone(), ..Go::default() };
         let (txn, outcome) = (Txn::new(scene, order, (uses, deeds), age), Outcome::default());
-        let mut serving = Serving { scene, logic, stopwatch, rng, txn, turn, go, path, outcome };
+        let owed = std::mem::take(owed);
+        let mut serving = Serving { scene, logic, stopwatch, owed, rng, txn, turn, go, path, outcome };
         let result = match self {
             Work::Arrival { gateway, session, header, tasks, .. } => {
                 let connection = Connection { gateway: *gateway, number: header.connection };

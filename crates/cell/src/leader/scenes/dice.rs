@@ -9,28 +9,16 @@ use rand::Rng;
 use unzoned_api::host::{Access, Call, Effects, Host, Logic, Origin, Rejection, TIMER_KIND, Timer, Value};
 use unzoned_api::{Handlers, Key, Ref, Tx, code, task};
 
-use super::{lead, mail_of, send};
+use super::{ask, lead, mail_of, open, send};
 use crate::leader::inbox::Inbox;
-use crate::leader::testing::{A, B, Bench, Game};
+use crate::leader::testing::{A, B, Bench, Game, OneThread};
 use crate::request::Outcome;
 use crate::state::books::Alarm;
 use crate::wire::errand::Errand;
 use crate::wire::mail::{Hint, Location, Read, ReadTicket};
-use crate::{Event, SlotMap, Workers};
+use crate::{Event, SlotMap};
 
 type Noted<T> = Arc<Mutex<Vec<T>>>;
-
-struct OneThread(Arc<dyn Logic>);
-
-impl Workers for OneThread {
-    fn threads(&self) -> usize {
-        2
-    }
-
-    fn run(&self, _: usize, _: bool, work: &(dyn Fn(&dyn Logic) + Sync)) {
-        work(&*self.0)
-    }
-}
 
 fn in_batches(game: &Arc<dyn Logic>) -> Bench {
     let mut bench = Bench::new(A);
@@ -159,7 +147,7 @@ enum Trouble {
     /// The players' cell sends no probes, so only their deadline ends the tasks.
     Slow,
     Silent,
-    /// And a player who is told `busy` goes on to its next `seq`, as after `$expired`.
+    /// And once its request is refused, a player sends `$expired` in its place.
     SilentAndGivenUp,
 }
 
@@ -168,18 +156,25 @@ enum Trouble {
 fn play(name: &str, trouble: Trouble) -> (Vec<bool>, u64) {
     let game: Arc<dyn Logic> = Arc::new(Handlers::new().task(loot).task(look_and_loot));
     let (mut home, mut wins) = (Bench::new(A), Vec::new());
-    let skipped = u64::from(trouble == Trouble::SilentAndGivenUp);
+    let again = if trouble == Trouble::SilentAndGivenUp { "$expired" } else { name };
     lead(&mut Bench::new(B), &game, 1, |far| {
         far.0.objects.note_absent(far.0.cx.now.time, far_sword().key());
         lead(&mut home, &game, 1, |near| {
             for player in 0..20 {
-                let mut outcomes = vec![Outcome::Busy { seq: 1 }];
+                let (mut outcomes, mut seq) = (Vec::new(), 1);
+                open(near, player, seq);
+                ask(near, 0, (player, seq, name, b""));
                 let reply = (0..1000).find_map(|round| {
-                    match outcomes.pop() {
-                        Some(Outcome::Finished { answer: Ok(reply), .. }) => return Some(reply),
-                        Some(Outcome::Finished { seq, .. }) => send(near, (player, seq + 1, name, b"")),
-                        Some(Outcome::Busy { seq }) => send(near, (player, seq + skipped, name, b"")),
-                        _ => {}
+                    for outcome in std::mem::take(&mut outcomes) {
+                        match outcome {
+                            Outcome::Finished { answer: Ok(reply), .. } => return Some(reply),
+                            Outcome::Finished { seq: used_up, .. } if used_up == seq => {
+                                seq += 1;
+                                ask(near, round, (player, seq, name, b""));
+                            }
+                            Outcome::Busy { .. } => ask(near, round, (player, seq, again, b"")),
+                            _ => {}
+                        }
                     }
                     let sent = mail_of(near, &mut outcomes).into_iter();
                     sent.filter(|_| round >= 200 || trouble == Trouble::Nothing)
@@ -201,10 +196,8 @@ fn play(name: &str, trouble: Trouble) -> (Vec<bool>, u64) {
     (wins, home.cx.counters.get(Event::TasksRejected))
 }
 
-/// A known bug: `journal/bugs/unavailable-rolls-again.md`.
 #[test]
-#[should_panic(expected = "they roll afresh")]
-fn known_bug_the_same_players_win_though_the_prize_is_out_of_reach_for_a_while() {
+fn the_same_players_win_though_the_prize_is_out_of_reach_for_a_while() {
     let (fair, _) = play("loot", Trouble::Nothing);
     assert!(fair.contains(&true) && fair.contains(&false));
     for trouble in [Trouble::Slow, Trouble::Silent] {
@@ -219,10 +212,8 @@ fn a_task_that_rolls_only_once_it_has_its_objects_is_rejected_while_they_are_out
     }
 }
 
-/// A known bug: `journal/bugs/unavailable-rolls-again.md`.
 #[test]
-#[should_panic(expected = "they have chosen")]
-fn known_bug_players_cannot_choose_their_rolls_by_giving_up_those_that_wait() {
+fn players_cannot_choose_their_rolls_by_giving_up_those_that_wait() {
     let [fair, chosen] = [Trouble::Nothing, Trouble::SilentAndGivenUp].map(|it| play("loot", it).0);
     assert_eq!(fair, chosen, "they have chosen");
 }

@@ -1,5 +1,6 @@
 //! Tests of a leader's tasks from their arrival to their answers. There is no Raft, and the tests play the disk and the network.
 
+mod bindings;
 mod cargo;
 mod claims;
 mod dice;
@@ -14,6 +15,7 @@ mod players;
 
 use std::sync::Arc;
 
+use unzoned_api::Key;
 use unzoned_api::host::Logic;
 
 use crate::leader::inbox::Inbox;
@@ -43,15 +45,37 @@ fn send(leader: &mut Inbox, task: (u64, u64, &str, &[u8])) {
     send_born(leader, 1, task);
 }
 
-fn send_born(Inbox(dispatch): &mut Inbox, born_us: u64, (session, seq, name, args): (u64, u64, &str, &[u8])) {
-    let (key, identity) = (&format!("$s/~0.{session}"), Identity { account: "7".into(), operator: false });
-    let mut stored = Session::new(identity, Connection { gateway: GATEWAY, number: session }, 0, 1);
-    stored.next = seq;
-    dispatch.objects.write(dispatch.cx.now.time, key[..].into(), Some(stored.to_value()));
-    let mut requests = Requests::new(GATEWAY);
-    let header = Header { connection: session, ticket: 1, born_us, session: key, epoch: 1, ack: 0 };
+fn send_born(leader: &mut Inbox, born_us: u64, task: (u64, u64, &str, &[u8])) {
+    open(leader, task.0, task.1);
+    ask_born(leader, (born_us, 1), task);
+}
+
+fn session_of(player: u64) -> Key {
+    format!("$s/~0.{player}")[..].into()
+}
+
+/// Writes a session afresh.
+fn open(Inbox(dispatch): &mut Inbox, player: u64, next: u64) {
+    let identity = Identity { account: "7".into(), operator: false };
+    let mut stored = Session::new(identity, Connection { gateway: GATEWAY, number: player }, 0, 1);
+    stored.next = next;
+    dispatch.objects.write(dispatch.cx.now.time, session_of(player), Some(stored.to_value()));
+}
+
+/// Sends a task to its session as that is.
+fn ask(leader: &mut Inbox, ticket: u32, task: (u64, u64, &str, &[u8])) {
+    ask_born(leader, (1, ticket), task);
+}
+
+fn ask_born(
+    leader: &mut Inbox,
+    (born_us, ticket): (u64, u32),
+    (player, seq, name, args): (u64, u64, &str, &[u8]),
+) {
+    let (key, mut requests) = (session_of(player), Requests::new(GATEWAY));
+    let header = Header { connection: player, ticket, born_us, session: key.as_str(), epoch: 1, ack: 0 };
     requests.push_tasks(header, [TaskRef { seq, name, args, id: None }]);
-    dispatch.handle_requests(requests);
+    leader.0.handle_requests(requests);
 }
 
 /// Works, commits, and returns what is sent.

@@ -76,7 +76,7 @@ fn a_connection_whose_resume_was_lost_is_not_served_though_another_has_been_give
     bench.objects.write(bench.cx.now.time, SESSION.into(), Some(stored.to_value()));
     let (epoch, mut outcomes) = (stored.epoch, Vec::new());
     let tasks = [TaskRef { seq: 1, name: "buy", args: b"", id: None }.into()].into();
-    serve(&mut bench, &game, Work::Tasks { session: SESSION.into(), epoch, ack: 0, tasks });
+    serve(&mut bench, &game, Work::Tasks { session: SESSION.into(), epoch, ack: 0, tasks, spared: 0 });
     serve(&mut bench, &game, Work::Logout { session: SESSION.into(), epoch });
     lead(&mut bench, &game, 1, |leader| drop(mail_of(leader, &mut outcomes)));
     assert!(matches!(outcomes[..], [Outcome::Superseded { .. }, Outcome::Superseded { .. }]), "{outcomes:?}");
