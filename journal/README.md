@@ -228,6 +228,8 @@ AI models did all of this work, the reviews and the attempts to break a fix incl
 - [108](108-remote-reads.md) A task that only reads takes no loan
 - [109](109-two-ideas-that-lost.md) Two ideas that lost: a warm start, and leaders that leave a stalling machine
 - [370](370-one-rule-for-sick-machines.md) One rule for sick machines
+- [720](720-a-cell-that-is-alive-is-waited-for.md) A cell that is alive is waited for, and a deposed leader lets others stand
+- [721](721-leads-on-hosts-that-steal-time.md) Leads on hosts that steal time: the measure, the whole cluster, and probation
 
 ## Measuring
 

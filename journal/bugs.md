@@ -44,7 +44,6 @@ Each is in the [known issues](../docs/limits.md). Its test runs with all the oth
 | [one-reader-stops-its-players](bugs/one-reader-stops-its-players.md) | [`one-reader-stops-its-players.py`](../testing/open-bugs/cases/one-reader-stops-its-players.py) |
 | [one-search-reserves-all-it-has-read](bugs/one-search-reserves-all-it-has-read.md) | [`one-search-reserves-all-it-has-read.py`](../testing/open-bugs/cases/one-search-reserves-all-it-has-read.py) |
 | [piled-timers-starve-a-task](bugs/piled-timers-starve-a-task.md) | [`piled-timers-starve-a-task.py`](../testing/open-bugs/cases/piled-timers-starve-a-task.py) |
-| [starved-leader-is-excused](bugs/starved-leader-is-excused.md) | [`starved-leader-is-excused.py`](../testing/open-bugs/cases/starved-leader-is-excused.py) |
 | [writes-get-sound-disks-shunned](bugs/writes-get-sound-disks-shunned.md) | [`writes-get-sound-disks-shunned.py`](../testing/open-bugs/cases/writes-get-sound-disks-shunned.py) |
 | [quiet-node-thinks-it-is-overloaded](bugs/quiet-node-thinks-it-is-overloaded.md) | `known_bug_the_limit_stays_at_its_maximum_while_a_few_tasks_are_answered_promptly` |
 | [any-new-leader-resends-all](bugs/any-new-leader-resends-all.md) | `known_bug_a_new_leader_of_a_cell_that_nobody_uses_costs_no_requests` |
@@ -106,6 +105,7 @@ Each is in the [known issues](../docs/limits.md). Its test runs with all the oth
 | [changed-key-hides-entries](bugs/changed-key-hides-entries.md#the-compiler-proves-the-order) | A range missed a key that a written `Ord` had moved into it |
 | [erasure-misses-format-7](bugs/erasure-misses-format-7.md) | An erasure ended, and the reply to a read that 0.2 had stored still held the account's events |
 | [csharp-rounds-a-widened-float](bugs/csharp-rounds-a-widened-float.md#in-floats-that-are-never-serialized) | The Rust client read 1000000031 as 1e9, in a tagged enum that did not serialize that field |
+| [starved-leader-is-excused](bugs/starved-leader-is-excused.md) | A slow leader, or a slow election, made other cells' tasks `unavailable` with every node up |
 | [shared-queries-count-at-each-gateway](bugs/shared-queries-count-at-each-gateway.md) | With eight gateways, honest players lost watches at an eighth of the limit |
 | [left-flag-drops-a-live-field](bugs/left-flag-drops-a-live-field.md) | With `--drop-fields` left on, a build lost a field that it had |
 | [check-release-misses-a-variant](bugs/check-release-misses-a-variant.md) | A new variant of an enum that is stored as a number passed as no change |
@@ -548,6 +548,7 @@ write the change checks it. These verdicts come from reading the changes to test
 
 | commit | change | verdict |
 |---|---|---|
+| [721](721-leads-on-hosts-that-steal-time.md) | In `host/src/checkup`, what is excused beside busy fellows is a wait for a core, and no longer a frozen process. Fellows that are "about as bad" as a node that loses all of its time lose 50%, and not 30%. | **The rule has changed,** and is stricter: both old cases are now shunned. Not yet checked by another. |
 | `45b61e5` | The client that never reads asks for one answer again and again, not for 200 different ones. | **The old test was wrong.** A session stops at 2 MiB of unacknowledged answers, and the kernel buffers that much, so the node had no backlog and could not know that the client was deaf. The new test has the same deadline and final condition, and also makes another player commit throughout. Neither tells the limit of 16 MiB from that of 10 s. |
 | `85e5892` | The simulator's jitter is drawn from a range that is 500 µs longer. | **The simulator was wrong:** in fair weather the range was empty. No check changed, and the weather is no milder. |
 | `2d4a58f` | A node that lost its data counts as sound only once its seat has been filled. | **The simulator was wrong:** it could wipe a second replica of a cell before the first was replaced, which is more than a minority. Its check of `next` became stricter in the same commit. |

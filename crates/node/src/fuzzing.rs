@@ -41,7 +41,8 @@ async fn peer_frames(mut stream: &[u8]) -> anyhow::Result<()> {
         while let Some((kind, body)) = reader.next(MAX_BODY_BYTES)? {
             match kind {
                 Kind::Offence => drop(postcard::from_bytes::<Offence>(&body)?),
-                Kind::Probe | Kind::Echo => drop(postcard::from_bytes::<u64>(&body)?),
+                Kind::Probe => drop(postcard::from_bytes::<u64>(&body)?),
+                Kind::Echo => drop(postcard::from_bytes::<(u64, Option<unzoned_cell::Fitness>)>(&body)?),
                 _ => drop(Births::default().decode(&body)?),
             }
         }

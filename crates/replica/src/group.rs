@@ -11,6 +11,8 @@ use raft::{ProgressState, RawNode, SnapshotStatus, StateRole};
 use rand::rngs::SmallRng;
 use rand::{Rng, SeedableRng};
 
+use super::company::Company;
+use super::deposal::{Candidacy, Deposal};
 use super::evidence::listing::Listings;
 use super::evidence::marks::{Marks, Verdict};
 use super::evidence::standing::Counted;
@@ -35,6 +37,8 @@ const DOZE_TICKS: usize = HEARTBEAT_TICKS + 1;
 /// Just after a leader is lost, a pre-vote is asked for again this soon. The others ignore it until they too miss the leader.
 /// A split vote is given up as soon.
 const ASK_AGAIN_TICKS: usize = 2;
+/// Later ones wait no longer.
+const LAST_RANK: usize = 3;
 
 /// What has been committed, in order.
 #[derive(Debug)]
@@ -92,6 +96,8 @@ pub struct Group {
     hands_over_until: Time,
     probes: Probes,
     heard: BTreeMap<ReplicaId, Time>,
+    company: Company,
+    deposal: Deposal,
     /// In the future, while a quiescent leader's next heartbeat is not due.
     pub leader_heard_at: Option<Time>,
     pub vigil: Vigil,
@@ -157,6 +163,8 @@ impl Group {
             hands_over_until: Time(0),
             probes: Probes::default(),
             heard: BTreeMap::new(),
+            company: Company::default(),
+            deposal: Deposal::default(),
             leader_heard_at: None,
             vigil: Vigil::default(),
             outbox: Vec::new(),
@@ -353,6 +361,16 @@ impl Group {
         self.heard.get(&id).map_or(Duration::MAX, |&at| now - at)
     }
 
+    /// The leader's node has spoken for it.
+    pub fn note_excuse(&mut self, now: Time) {
+        self.company.note(now, ReplicaId(self.raft.raft.leader_id), &self.raft.store().state.membership);
+    }
+
+    pub fn majority_missed_for(&self, now: Time, election_timeout: Duration) -> Option<Duration> {
+        let leader = ReplicaId(self.raft.raft.leader_id);
+        self.company.missed_for(now, self.membership(), (self.id, leader), election_timeout)
+    }
+
     /// Whether Raft would take this snapshot in place of its log.
     pub fn needs(&self, offer: &eraftpb::Message) -> bool {
         let (log, snapshot) = (&self.raft.raft.raft_log, offer.get_snapshot().get_metadata());
@@ -447,6 +465,7 @@ impl Group {
         {
             return;
         }
+        self.company.note(now, ReplicaId(message.from), &self.raft.store().state.membership);
         match kind {
             MsgAppend | MsgHeartbeat | MsgSnapshot if message.term >= self.term() => {
                 self.leader_heard_at = Some(now);
@@ -485,8 +504,13 @@ impl Group {
         if self.must_not_stand() || self.leader_heard_at > Some(now) || self.waits_for_votes(period) {
             return;
         }
+        let rank = match self.candidacy() {
+            Candidacy::AsUsual => rank,
+            Candidacy::Last => rank.max(LAST_RANK),
+            Candidacy::NotYet => return,
+        };
         if self.raft.raft.election_elapsed == 0 {
-            self.timeout_ticks = ELECTION_TICKS + 3 * rank.min(3) + self.rng.random_range(0..3);
+            self.timeout_ticks = ELECTION_TICKS + 3 * rank.min(LAST_RANK) + self.rng.random_range(0..3);
         }
         if self.dozes_until(period).is_some_and(|until| now >= until) {
             self.raft.raft.election_elapsed = DOZE_TICKS - 1;
@@ -508,6 +532,18 @@ impl Group {
             // Raft gives up after one timeout. Our next entry would then spoil the successor's election.
             self.raft.raft.lead_transferee = self.raft.raft.lead_transferee.or(successor);
         }
+    }
+
+    /// Call it once in each tick.
+    fn candidacy(&mut self) -> Candidacy {
+        if self.leader().is_none() {
+            return self.deposal.tick(self.term());
+        } else if self.is_leader() && self.raft.raft.lead_transferee.is_none() {
+            self.deposal.note_lead(self.term());
+        } else {
+            self.deposal = Deposal::default();
+        }
+        Candidacy::AsUsual
     }
 
     /// Raft's new leader must have its whole log on disk. A vote request waits for that, but a lone voter sends none.
@@ -602,7 +638,7 @@ impl Group {
     }
 
     pub fn transfer_leadership(&mut self, to: ReplicaId, at_least_until: Time) {
-        self.hands_over_until = at_least_until;
+        (self.hands_over_until, self.deposal) = (at_least_until, Deposal::default());
         self.raft.transfer_leader(to.0);
     }
 

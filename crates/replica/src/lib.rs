@@ -13,7 +13,9 @@
 //! | `room`                       | what gives way when a disk is full                             |
 //! | `restart`                    | the defence that lets a replica come back with any disk        |
 
+mod company;
 mod config;
+mod deposal;
 mod evidence;
 mod group;
 mod log;
@@ -252,6 +254,11 @@ impl Replication {
         }
     }
 
+    /// The leader's node says that the leader is at work.
+    pub fn handle_excuse(&mut self, now: Time) {
+        self.group.note_excuse(now);
+    }
+
     /// Something has happened, so the cell is not idle.
     pub fn rouse(&mut self, now: Time) {
         let group = &mut self.group;
@@ -428,7 +435,7 @@ impl Replication {
             self.supply.retry_snapshots(setting, &mut self.group);
         }
         if !self.group.is_in_office() {
-            self.steward.rest(self.group.leader());
+            self.steward.rest(&self.group);
             // Or the leader would give the snapshot up for lost, and let go of the log that follows it.
             let installs = self.group.is_installing().then_some(Message::Staging);
             self.group.outbox.extend(self.group.leader().zip(installs));

@@ -1,5 +1,7 @@
 //! What the rest of the replica, the control plane and operators may ask about replication. Nothing here changes it.
 
+use std::time::Duration;
+
 use super::Replication;
 use super::membership::ReplicaId;
 use super::position::Position;
@@ -43,6 +45,12 @@ impl Replication {
     /// Raft remembers a leader until there is an election, and a replica without a vote never holds one.
     pub fn leader_heard(&self, setting: &Setting) -> Option<NodeId> {
         self.group.leader().filter(|_| !is_leaderless(setting, &self.group) && !self.restart.has_stopped())
+    }
+
+    /// How long ago it last heard that a majority of the cell is alive, if it ever has.
+    pub fn majority_missed_for(&self, setting: &Setting) -> Option<Duration> {
+        let missed_for = self.group.majority_missed_for(setting.now, setting.config.election_timeout);
+        missed_for.filter(|_| !self.restart.has_stopped())
     }
 
     /// See `evidence::standing`.

@@ -37,7 +37,7 @@ const UNUSED_AFTER: u32 = 10;
 /// The wait before a handover doubles each time that it has failed, up to so many times.
 const MAX_DOUBLINGS: u32 = 4;
 
-/// All but `tried` is made afresh for each term of office.
+/// All but `tried` is made afresh for each term.
 #[derive(Debug, Default)]
 pub(super) struct Steward {
     first_seen: BTreeMap<ReplicaId, Time>,
@@ -77,10 +77,12 @@ impl Survey<'_> {
 }
 
 impl Steward {
-    /// Call it at each tick out of office.
-    pub fn rest(&mut self, leader: Option<NodeId>) {
-        *self =
-            Steward { tried: self.tried.filter(|(id, _)| Some(id.node()) != leader), ..Steward::default() };
+    /// Call it at each tick out of office. One that is elected, and cannot take office, must know whom it could make way for.
+    pub fn rest(&mut self, group: &Group) {
+        let conditions =
+            if group.is_leader() { std::mem::take(&mut self.conditions) } else { BTreeMap::new() };
+        let tried = self.tried.filter(|(id, _)| Some(id.node()) != group.leader());
+        *self = Steward { conditions, tried, ..Steward::default() };
     }
 
     /// Call it at each tick in office.
@@ -189,8 +191,8 @@ impl Steward {
     }
 
     /// The replica that the layout would rather see leading, once it has been fit for a while. If our own node is
-    /// `stopping`, any that is fit will do. Otherwise it must be warm, and not shunned. If ours is shunned, any
-    /// will do that does clearly better and is not crowded.
+    /// `stopping`, any that is fit will do. Otherwise it must be warm, and not shunned. While the cell is in use it must
+    /// not be on probation either, nor do clearly worse than ours. If ours is shunned, any will do that does clearly better and is not crowded.
     ///
     /// A new leader would begin a snapshot again. So one that `is_uploading` goes only if it must.
     pub fn successor(&mut self, survey: &Survey, setting: &Setting, is_uploading: bool) -> Option<ReplicaId> {
@@ -212,19 +214,28 @@ impl Steward {
             })
         };
         let condition = |id| self.conditions.get(&id).copied().unwrap_or_default();
-        let is_shunned = |id| condition(id).fitness.is_some_and(|it| it.is_shunned);
+        let fitness_of = |id| condition(id).fitness.unwrap_or_default();
         let is_urgent =
             |id| stopping || fitness.zip(condition(id).fitness).is_some_and(|(own, its)| own.yields_to(its));
         let is_unused = now - group.writer.times.last_began_at >= UNUSED_AFTER * election_timeout;
         let is_quick = |id| is_unused || QUICK_SYNCS * self.sync_time(group, id) <= election_timeout;
         let is_smooth = |id| is_quick(id) && group.membership().is_quorum(is_quick);
+        let is_well = |its: Fitness| {
+            let is_doubtful =
+                its.is_on_probation || fitness.is_some_and(|own| its.is_clearly_worse_than(own));
+            !its.is_shunned && (is_unused || !is_doubtful)
+        };
         let is_better = |&id: &ReplicaId| {
             let is_first_choice = wished[0] == id.node() && !is_uploading && !setting.keeps_lead;
             (stopping || condition(id).is_warm)
-                && (!may_stay || is_urgent(id) || is_first_choice && !is_shunned(id) && is_smooth(id))
+                && (!may_stay || is_urgent(id) || is_first_choice && is_well(fitness_of(id)) && is_smooth(id))
         };
-        let best =
-            wished.iter().filter_map(fit_on).filter(is_better).min_by_key(|&id| !condition(id).is_warm);
+        let candidates = || wished.iter().filter_map(fit_on).filter(is_better);
+        let best = candidates().min_by_key(|&id| {
+            let (is_cold, its) = (!condition(id).is_warm, fitness_of(id));
+            let mut rivals = candidates().filter_map(|rival| condition(rival).fitness);
+            (is_cold, rivals.any(|rival| its.is_clearly_worse_than(rival)), its.is_on_probation)
+        });
         let failures = self.tried.filter(|&(id, _)| Some(id) == best).map_or(0, |(_, times)| times);
         let steady_for = STEADY_FOR << failures.min(MAX_DOUBLINGS);
         let wait = match best {

@@ -1,12 +1,15 @@
-//! A replica whose cell has no leader tells the other cells, so that they need not each find out at a task's expense.
+//! What a replica tells other cells while no leader answers them.
 //!
-//! It is only a hint: they probe the cell themselves. Nothing is sent while all is well, or in a quick failover.
+//! If its cell has no leader it says so, and they need not each find out at a task's expense. That is only a hint: they probe
+//! the cell themselves. Before they give it up they ask when it last heard a majority, so they wait for a cell that is only
+//! electing, or whose leader is slow. Nothing is sent while all is well.
 
 use std::time::Duration;
 
 use super::Replica;
 use crate::packet::{Body, CellMessage, Message};
-use crate::{CellId, Time};
+use crate::replication::Setting;
+use crate::{CellId, NodeId, Stage, Time};
 
 /// In election timeouts: a replica may go on believing in a lost leader for this long.
 const NOTICED_WITHIN: u32 = 2;
@@ -36,8 +39,18 @@ impl Replica {
         let Some(Leaderless { since, .. }) = self.leaderless else { return };
         let (lasted, timeout) = (self.cx.now.time - since, self.cx.config.election_timeout);
         if let Some(leader) = self.cx.routes.leader(cell).filter(|_| cell != self.cell && lasted >= timeout) {
-            let message = Message::Leaderless { cell: self.cell, lasted: lasted + NOTICED_WITHIN * timeout };
+            // An election that takes long is no outage.
+            let at_most = self.replication.majority_missed_for(setting!(self)).map(|it| it + timeout);
+            let lasted = (lasted + NOTICED_WITHIN * timeout).min(at_most.unwrap_or(Duration::MAX));
+            let message = Message::Leaderless { cell: self.cell, lasted };
             self.send(leader, Body::Cell { cell, message: CellMessage(message) });
+        }
+    }
+
+    pub(super) fn vouch_for_the_cell(&mut self, to: NodeId, asker: CellId) {
+        if let Some(ago) = self.replication.majority_missed_for(setting!(self)) {
+            let message = CellMessage(Message::Alive { cell: self.cell, ago });
+            self.send(to, Body::Cell { cell: asker, message });
         }
     }
 }

@@ -1,14 +1,16 @@
-//! Whether this node is fit to lead. There is one rule: **a node that loses clearly more of its time than its fellows is
+//! Whether this node is fit to lead. There is one rule: **a node that loses clearly more of its time than the usual node is
 //! *shunned*.** It hands its leads to nodes that do clearly better, gets none back for a while, and sends its players away.
 //!
 //! Time is lost to a few [ailments](Ailment), each of which is compared by itself. All nodes measure themselves alike, whether
 //! they lead or follow, so nothing moves while all are equally bad.
 //!
-//! Fellows that are busy themselves would do worse with another lead, and be shunned in their turn. So beside them it takes more.
+//! Fellows that are busy themselves would do worse with another lead, and be shunned in their turn. So beside them it takes more,
+//! but only of the time that a node's own load can cost it.
 
 mod falls;
 mod links;
 mod meter;
+mod panel;
 mod shunning;
 
 use std::array;
@@ -20,6 +22,7 @@ use unzoned_cell::{Ailment, Fitness, Layout, LostTime, NodeId, Role, Status, Tim
 use self::falls::Falls;
 use self::links::{Links, STANDING_QUEUE};
 use self::meter::{Meter, Reading};
+use self::panel::Panel;
 use self::shunning::Shunning;
 use crate::leads::BUSY_PERCENT;
 
@@ -33,6 +36,8 @@ const FROZEN: Duration = Duration::from_millis(1);
 const CROWDED_OUT: Duration = Duration::from_millis(8);
 /// One pause counts for no more, however long it is.
 const LONGEST_PAUSE: Duration = Duration::from_millis(100);
+/// Unless it follows another. Even then one alone must shun nobody: all nodes may have had it, and the others' word comes later.
+const LONGEST_REPEATED_PAUSE: Duration = Duration::from_millis(300);
 /// The links are probed for so long after the last entry, so an idle node stays quiet.
 const ACTIVE_FOR: Duration = Duration::from_secs(3);
 /// Behind a leader that is this busy, probes wait for the node's own work, and would on any other node.
@@ -42,11 +47,14 @@ const OVERLOADED_PERCENT: u64 = 90;
 pub struct Checkup {
     started_at: Option<Time>,
     processor: Meter,
+    /// The part of that in which it did not wait for a core, which no work of its own can cause.
+    frozen: Meter,
     wakes: u32,
     /// When it last stood still for long enough to lose an election.
     paused_at: Option<Time>,
     links: Links,
     falls: Falls,
+    panel: Panel,
     /// The sum of the replicas' applied indexes, and when that last changed.
     activity: (u64, Time),
     is_overloaded: bool,
@@ -78,16 +86,28 @@ impl Checkup {
     /// for a core. Its wake-ups are samples: each that is late stands for a whole nap.
     pub fn note_wake(&mut self, now: Time, nap: Duration, late: Duration, queued: Duration) {
         self.wakes = self.wakes.wrapping_add(1);
+        let lost =
+            (nap + late).min(if self.has_paused(now) { LONGEST_REPEATED_PAUSE } else { LONGEST_PAUSE });
         if late >= LONGEST_PAUSE {
             self.paused_at = Some(now);
         }
-        if late >= CROWDED_OUT || late.saturating_sub(queued) >= FROZEN {
-            self.processor.add(now, (nap + late).min(LONGEST_PAUSE));
+        let was_frozen = late.saturating_sub(queued) >= FROZEN;
+        if was_frozen {
+            self.frozen.add(now, lost);
+        }
+        if was_frozen || late >= CROWDED_OUT {
+            self.processor.add(now, lost);
         }
     }
 
-    pub fn note_echo(&mut self, now: Time, from: NodeId, sent_at: Time) {
+    fn has_paused(&self, now: Time) -> bool {
+        self.paused_at.is_some_and(|at| now - at < ACTIVE_FOR)
+    }
+
+    /// An echo brings its sender's fitness.
+    pub fn note_echo(&mut self, now: Time, from: NodeId, sent_at: Time, fitness: Option<Fitness>) {
         self.links.note_echo(now, from, sent_at, self.is_overloaded);
+        self.panel.note_answer(now, from, fitness);
     }
 
     /// Since the last call, the connection to that node has sent so many packets, and lost so many. They are `queued` in the
@@ -109,7 +129,7 @@ impl Checkup {
         self.shunning.take_if(|it| it.is_forgiven(now));
         let is_suspect =
             self.shunning.is_some_and(|it| matches!(it.ailment, Ailment::Links | Ailment::Elections));
-        self.falls.look(now, replicas, is_suspect, self.paused_at.is_some_and(|at| now - at < ACTIVE_FOR));
+        self.falls.look(now, replicas, is_suspect, self.has_paused(now));
 
         let readings = Ailment::ALL.map(|ailment| self.read(now, ailment, replicas));
         let lost = readings.map(|it| it.lately);
@@ -121,11 +141,13 @@ impl Checkup {
             watched_s: age_s(self.started_at),
             probed_s: age_s(self.links.probed_since()),
             is_shunned: false,
+            is_on_probation: self.shunning.is_some_and(|it| it.is_on_probation(now)),
             is_crowded: busy >= 2 && busy >= 2 * share(),
             busy_percent: leaders().map(|it| it.busy_percent.min(100) as u8).max().unwrap_or(0),
         };
         let fellows = BTreeMap::from_iter(replicas.iter().flat_map(|it| it.fellows.iter().copied()));
-        let usual = Ailment::ALL.map(|ailment| usual(&fellows, fitness, ailment).filter(|_| is_known));
+        let others = BTreeMap::from_iter(self.panel.answers(now).chain(fellows.clone()));
+        let usual = Ailment::ALL.map(|ailment| usual(&others, fitness, ailment).filter(|_| is_known));
         let working = fellows.values().filter(|it| !it.is_shunned);
         let their_busy_percent = median(working.clone().map(|it| it.busy_percent)).unwrap_or(0);
         let is_spread = working.filter(|it| u64::from(it.busy_percent) >= BUSY_PERCENT).count() > 1;
@@ -154,7 +176,7 @@ impl Checkup {
                 && (0..lost.len()).any(|at| is_worse(fitness.lost[at], at)),
             lost,
         };
-        self.probes(now, node, replicas)
+        self.probes(now, node, layout, replicas)
     }
 
     fn read(&self, now: Time, ailment: Ailment, replicas: &[&Status]) -> Reading {
@@ -170,12 +192,13 @@ impl Checkup {
     /// The part of an ailment that no load can have caused.
     fn read_beyond_load(&self, now: Time, ailment: Ailment) -> LostTime {
         match ailment {
+            Ailment::Processor => self.frozen.read(now).lately,
             Ailment::PacketLoss => self.links.unforced_losses(now).lately,
             _ => LostTime(0),
         }
     }
 
-    fn probes(&mut self, now: Time, node: NodeId, replicas: &[&Status]) -> Vec<NodeId> {
+    fn probes(&mut self, now: Time, node: NodeId, layout: &Layout, replicas: &[&Status]) -> Vec<NodeId> {
         let applied = replicas.iter().fold(0u64, |sum, it| sum.wrapping_add(it.applied));
         let mut leaders = replicas.iter().filter(|it| it.role == Role::Leader && it.voters.len() > 1);
         let leads = leaders.clone().next().is_some() && !self.is_overloaded;
@@ -193,7 +216,8 @@ impl Checkup {
         // Each node begins with the next, so that none is probed by all.
         fellows.sort_by_key(|&it| (it < node, it));
         fellows.dedup();
-        self.links.probe(now, &fellows, leads)
+        let stranger = self.panel.poll_question(now, node, layout).filter(|it| !fellows.contains(it));
+        self.links.probe(now, &fellows, leads).into_iter().chain(stranger).collect()
     }
 }
 
@@ -208,8 +232,8 @@ fn borne_beside(busy_percent: u8, ailment: Ailment) -> LostTime {
     }
 }
 
-fn usual(fellows: &BTreeMap<NodeId, Fitness>, own: Fitness, ailment: Ailment) -> Option<LostTime> {
-    let comparable = fellows.values().filter(|it| it.has_measured_as_long_as(own, ailment));
+fn usual(others: &BTreeMap<NodeId, Fitness>, own: Fitness, ailment: Ailment) -> Option<LostTime> {
+    let comparable = others.values().filter(|it| it.has_measured_as_long_as(own, ailment));
     median(comparable.map(|it| it.lost[ailment as usize]))
 }
 

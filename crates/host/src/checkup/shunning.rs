@@ -1,7 +1,8 @@
 //! For how long a node is shunned, and what it tells of itself meanwhile.
 //!
 //! Some ailments show only under a leader's load. So a shunned node goes on telling the worst that it has seen, or the lead
-//! would come straight back.
+//! would come straight back. For the same reason it is then on *probation*: that it does well without a lead shows nothing,
+//! so it gets none back that is in use.
 
 use std::time::Duration;
 
@@ -18,6 +19,8 @@ fn shunned_for(ailment: Ailment) -> Duration {
 
 /// That doubles with each relapse, up to so many times.
 const MAX_DOUBLINGS: u32 = 5;
+/// Less than it takes to be forgiven, so that a node which then fails again has relapsed.
+const PROBATION: Duration = Duration::from_secs(300);
 const FORGIVEN_AFTER: Duration = Duration::from_secs(600);
 
 #[derive(Clone, Copy, Debug)]
@@ -43,6 +46,11 @@ impl Shunning {
 
     pub fn holds(&self, now: Time) -> bool {
         now < self.until
+    }
+
+    /// So it is while it is shunned, too.
+    pub fn is_on_probation(&self, now: Time) -> bool {
+        now < self.until + PROBATION
     }
 
     pub fn is_forgiven(&self, now: Time) -> bool {

@@ -10,6 +10,9 @@ struct Patient {
     status: Status,
     /// Each with when it is due, its sender, and when its probe was sent.
     echoes: Vec<(Time, NodeId, Time)>,
+    layout: Layout,
+    /// What the layout's other nodes say of themselves.
+    strangers: Option<Fitness>,
 }
 
 fn ms(ms: u64) -> Duration {
@@ -27,7 +30,9 @@ impl Patient {
             ..Fitness::default()
         };
         status.fellows = (2..).map(NodeId).zip(fellows.map(fitness)).collect();
-        let mut patient = Patient { checkup: Checkup::default(), now: Time(0), status, echoes: Vec::new() };
+        let (layout, (checkup, now, echoes, strangers)) =
+            (Layout::founded(vec![], vec![], true), Default::default());
+        let mut patient = Patient { checkup, now, status, echoes, layout, strangers };
         patient.rest(11);
         patient
     }
@@ -40,17 +45,17 @@ impl Patient {
         wake: impl Fn(Time) -> (Duration, Duration),
         echo: impl Fn(Time, NodeId) -> Duration,
     ) -> f64 {
-        let (began, before, layout) = (self.now, self.shunned_for(), Layout::founded(vec![], vec![], true));
+        let (began, before) = (self.now, self.shunned_for());
         while self.now - began < Duration::from_secs(seconds) && self.shunned_for() == before {
             let nap = self.checkup.next_nap(NAP);
             let (late, queued) = wake(self.now + nap);
             self.now = self.now + nap + late;
             self.checkup.note_wake(self.now, nap, late, queued);
             for (due, from, sent_at) in self.echoes.extract_if(.., |it| it.0 <= self.now) {
-                self.checkup.note_echo(due, from, sent_at);
+                self.checkup.note_echo(due, from, sent_at, self.strangers);
             }
             self.status.applied += 1;
-            let probed = self.checkup.look(self.now, NodeId(1), &layout, &[&self.status]);
+            let probed = self.checkup.look(self.now, NodeId(1), &self.layout, &[&self.status]);
             self.echoes.extend(probed.into_iter().map(|to| (self.now + echo(self.now, to), to, self.now)));
         }
         (self.now - began).as_secs_f64()
@@ -102,7 +107,7 @@ fn a_process_that_is_stopped_for_a_few_milliseconds_at_even_intervals_is_shunned
 
 #[test]
 fn a_node_is_not_shunned_beside_fellows_that_are_about_as_bad() {
-    let mut patient = Patient::beside([300, 900]);
+    let mut patient = Patient::beside([500, 900]);
     patient.freeze_often(60);
     assert_eq!(patient.shunned_for(), None);
 }
@@ -223,9 +228,9 @@ fn a_queue_of_tens_of_milliseconds_on_all_links_is_no_ailment_and_one_of_hundred
 }
 
 #[test]
-fn beside_busy_fellows_only_a_grave_ailment_of_the_processor_costs_a_node_its_leads() {
+fn beside_busy_fellows_only_long_waits_for_a_core_cost_a_node_its_leads() {
     let cases = [([0, 70], 200, true), ([60, 70], 200, false), ([60, 70], 1000, true)];
-    for (busy_percents, frozen_ms_a_second, is_shunned) in cases {
+    for (busy_percents, crowded_ms_a_second, is_shunned) in cases {
         let mut patient = Patient::beside([0, 0]);
         patient
             .status
@@ -233,9 +238,10 @@ fn beside_busy_fellows_only_a_grave_ailment_of_the_processor_costs_a_node_its_le
             .iter_mut()
             .zip(busy_percents)
             .for_each(|((_, it), busy)| it.busy_percent = busy);
-        let wake = |now: Time| (if now.0 / 1000 % 1000 < frozen_ms_a_second { ms(5) } else { ZERO }, ZERO);
+        let wake =
+            |now: Time| if now.0 / 1000 % 1000 < crowded_ms_a_second { (ms(9), ms(9)) } else { (ZERO, ZERO) };
         patient.live(60, wake, |_, _| ms(2));
-        assert_eq!(patient.shunned_for().is_some(), is_shunned, "{busy_percents:?}, {frozen_ms_a_second}");
+        assert_eq!(patient.shunned_for().is_some(), is_shunned, "{busy_percents:?}, {crowded_ms_a_second}");
     }
 }
 
@@ -285,4 +291,43 @@ fn a_node_that_loses_packets_with_no_queue_is_shunned_within_five_seconds_beside
     }
     patient.rest(1);
     assert_eq!(patient.shunned_for(), Some(Ailment::PacketLoss));
+}
+
+/// Its host takes the processor away for so much of each second.
+fn stolen(ms_a_second: u64) -> impl Fn(Time) -> (Duration, Duration) {
+    move |now| (if now.0 / 1000 % 1000 < ms_a_second { ms(5) } else { ZERO }, ZERO)
+}
+
+#[test]
+fn a_node_that_is_frozen_for_a_third_of_the_time_is_shunned_beside_busy_fellows_that_are_for_a_tenth() {
+    for (stolen_ms, is_shunned) in [(360, true), (220, false)] {
+        let mut patient = Patient::beside([110, 110]);
+        patient.status.fellows.iter_mut().for_each(|(_, fellow)| fellow.busy_percent = 60);
+        patient.live(60, stolen(stolen_ms), |_, _| ms(2));
+        assert_eq!(patient.shunned_for().is_some(), is_shunned, "{stolen_ms} ms");
+    }
+}
+
+#[test]
+fn a_node_that_is_paused_again_and_again_is_shunned_on_noisy_hosts_too() {
+    let mut patient = Patient::beside([110, 110]);
+    let late = |due: Time| ms(Some(due.0 / 1000 % 400).filter(|&at| at >= 100).map_or(0, |at| 400 - at));
+    assert!(patient.live(60, |due| (late(due), ZERO), |_, _| ms(2)) < 7.0);
+}
+
+#[test]
+fn a_node_is_compared_with_the_whole_cluster_and_asks_only_a_few() {
+    for (fellows, others, is_shunned) in [([400, 400], 100, true), ([0, 0], 400, false)] {
+        let mut patient = Patient::beside(fellows);
+        patient.layout = Layout::founded((1..=150).map(NodeId).collect(), vec![], true);
+        patient.strangers =
+            Some(Fitness { lost: [others, 0, 0, 0, 0].map(LostTime), ..patient.status.fellows[0].1 });
+        patient.rest(4);
+        let asked = std::cell::RefCell::new(std::collections::BTreeSet::new());
+        patient.live(60, stolen(400), |_, to| {
+            asked.borrow_mut().insert(to);
+            ms(2)
+        });
+        assert_eq!((patient.shunned_for().is_some(), asked.borrow().len()), (is_shunned, 14));
+    }
 }

@@ -8,7 +8,7 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use unzoned_cell::packet::Packet;
-use unzoned_cell::{NodeId, Time};
+use unzoned_cell::{Fitness, NodeId, Time};
 
 use super::delay::DelayLine;
 use super::frame::{self, Kind};
@@ -25,7 +25,7 @@ pub enum Arrival {
     Packet(Packet, usize),
     /// Both carry the time at which the probe was sent, in µs on its sender's clock.
     Probe(u64),
-    Echo(u64),
+    Echo((u64, Option<Fitness>)),
     /// The end of the connection, which must not overtake what came through it.
     Closed,
 }
@@ -80,10 +80,13 @@ impl Arrival {
     fn land(self, from: NodeId, router: &Router) {
         match self {
             Arrival::Packet(packet, bytes) => router.deliver(packet, bytes),
-            Arrival::Probe(sent_us) => router.links.send_frame(from, &frame::of(Kind::Echo, &sent_us)),
-            Arrival::Echo(sent_us) => {
+            Arrival::Probe(sent_us) => {
+                let fitness = router.board.checkup.lock().findings().fitness;
+                router.links.send_frame(from, &frame::of(Kind::Echo, &(sent_us, fitness)))
+            }
+            Arrival::Echo((sent_us, fitness)) => {
                 router.board.reach.lock().note_echo(from);
-                router.board.checkup.lock().note_echo(clock::time(), from, Time(sent_us));
+                router.board.checkup.lock().note_echo(clock::time(), from, Time(sent_us), fitness);
                 // One from the future answers a process that had this node's name before.
                 if let Some(took_us) = clock::time().0.checked_sub(sent_us) {
                     let took = Duration::from_micros(took_us);

@@ -3,7 +3,7 @@
 //! A leader sends heartbeats between its turns, so a turn that outlasts the election timeout would depose it. Its successor
 //! would take up the same work, and be deposed in the same way, for ever. So the supervisor excuses a long turn to the followers
 //! while a handler is running, which the watchdog bounds, and for a limited time while the runtime itself is computing.
-//! A leader that waits for anything else, or whose whole process stands still, is replaced as quickly as a dead one.
+//! A leader that waits for a core or for anything else, or whose whole process stands still, is replaced as quickly as a dead one.
 
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::time::Duration;

@@ -1,7 +1,7 @@
 //! Condemns an attempt that goes on for too long.
 //!
 //! Time is counted in the watchdog's own ticks, and never read off a wall clock. A process that is paused
-//! or starved does not tick, so its innocent tasks are not blamed.
+//! or starved does not tick, and nor does a thread that waits for a core, so their innocent tasks are not blamed.
 
 use std::thread::JoinHandle;
 use std::time::Duration;
@@ -36,21 +36,29 @@ impl Watchdog {
     }
 
     /// Call this after each sleep of [`TICK`]. Once it returns an offence, the thread is lost.
-    pub fn tick(&mut self, thread: &JoinHandle<()>) -> Option<Offence> {
+    pub fn tick(&mut self, thread: &JoinHandle<()>, wants_a_core: impl Fn() -> bool) -> Option<Offence> {
         if let Some(attempt) = self.probe.attempt()
-            && let Some(cause) = self.judge(attempt, sys::thread_cpu(thread))
+            && let Some(cause) = self.judge(attempt, sys::thread_cpu(thread), wants_a_core)
         {
             self.probe.condemn(attempt, cause);
         }
         self.probe.offence().inspect(|_| sys::stop(thread))
     }
 
-    fn judge(&mut self, attempt: u64, thread_cpu: Duration) -> Option<Cause> {
+    fn judge(
+        &mut self,
+        attempt: u64,
+        thread_cpu: Duration,
+        wants_a_core: impl Fn() -> bool,
+    ) -> Option<Cause> {
         let Some(seen) = self.sighting.as_mut().filter(|seen| seen.attempt == attempt) else {
             self.sighting =
                 Some(Sighting { attempt, thread_cpu, computed: Duration::ZERO, lasted: Duration::ZERO });
             return None;
         };
+        if thread_cpu == seen.thread_cpu && wants_a_core() {
+            return None;
+        }
         // Capped, since a virtual machine that was frozen may charge the whole gap to the running thread.
         seen.computed += thread_cpu.saturating_sub(seen.thread_cpu).min(2 * TICK);
         seen.thread_cpu = thread_cpu;
@@ -70,12 +78,18 @@ mod tests {
     /// The first verdict on a thread that shows these attempts and processor times, tick after tick.
     fn verdict(ticks: impl IntoIterator<Item = (u64, Duration)>) -> Option<Cause> {
         let mut watchdog = Watchdog::new(Probe::new(), &NodeConfig::default());
-        ticks.into_iter().find_map(|(attempt, cpu)| watchdog.judge(attempt, cpu))
+        ticks.into_iter().find_map(|(attempt, cpu)| watchdog.judge(attempt, cpu, || false))
     }
 
     #[test]
     fn a_thread_that_is_busy_with_one_attempt_after_another_is_innocent() {
         assert_eq!(verdict((0..1000).map(|tick| (u64::from(tick) / 2, TICK * tick))), None);
+    }
+
+    #[test]
+    fn a_thread_that_gets_no_core_is_not_blocked() {
+        let mut watchdog = Watchdog::new(Probe::new(), &NodeConfig::default());
+        assert_eq!((0..1000).find_map(|_| watchdog.judge(1, TICK, || true)), None);
     }
 
     #[test]

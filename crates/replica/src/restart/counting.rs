@@ -11,13 +11,15 @@ use crate::setting::Setting;
 use crate::{Era, NodeId};
 
 impl Setting<'_> {
-    /// How many replicas the layout would rather see take over than this one. One that is not warm comes after all that are.
+    /// How many replicas the layout would rather see take over than this one. One that is not warm, or is
+    /// shunned, comes after all the rest.
     pub fn rank(&self, group: &Group) -> usize {
         let rivals = self.wish.seats.iter().filter(|&&node| Some(node) != group.leader());
         // Before it has had a leader, the others are likely to be as cold.
         let is_cold = !self.is_warm && group.has_caught_up();
-        let warmer = if is_cold { self.wish.seats.len().saturating_sub(1) } else { 0 };
-        warmer + rivals.take_while(|&&node| node != group.id.node()).count()
+        let is_unfit = is_cold || self.fitness.is_some_and(|it| it.is_shunned);
+        let fitter = if is_unfit { self.wish.seats.len().saturating_sub(1) } else { 0 };
+        fitter + rivals.take_while(|&&node| node != group.id.node()).count()
     }
 
     pub fn counts(&self, group: &Group, id: ReplicaId) -> bool {

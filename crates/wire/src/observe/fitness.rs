@@ -49,6 +49,9 @@ pub struct Fitness {
     pub probed_s: u8,
     /// It has lately done clearly worse than its fellows.
     pub is_shunned: bool,
+    /// It is shunned, or was not long ago.
+    #[serde(default)]
+    pub is_on_probation: bool,
     /// It has so many busy leaders that it takes none from a shunned node.
     pub is_crowded: bool,
     /// That of its busiest leader's thread.
@@ -92,8 +95,10 @@ impl LostTime {
     pub const ALL: LostTime = LostTime(1000);
     const MARGIN: u32 = 50;
 
-    /// By a factor, so that machines that are all noisy keep their leads, and by a margin, so that quiet ones do.
+    /// By a factor, so that machines that are all noisy keep their leads, and by a margin, so that quiet ones do. Small
+    /// shares are measured less exactly, so between those the factor is greater.
     pub fn is_clearly_more_than(self, other: LostTime) -> bool {
-        u32::from(self.0) >= 4 * u32::from(other.0) + LostTime::MARGIN
+        let other = u32::from(other.0);
+        u32::from(self.0) >= (4 * other + LostTime::MARGIN).min(2 * (other + LostTime::MARGIN))
     }
 }

@@ -51,6 +51,7 @@ mod retries;
 mod returns;
 mod rollbacks;
 mod shop;
+mod sick_leaders;
 mod single_rules;
 mod slots;
 mod slow_cells;

@@ -57,6 +57,40 @@ fn a_leader_at_a_third_of_its_speed_hands_over_within_two_seconds() {
     });
 }
 
+/// It may have done well only because it had no lead.
+#[test]
+fn a_node_that_has_limped_gets_no_lead_back_while_the_cell_is_in_use() {
+    play(3, 3, |stage| {
+        stage.run_for(12 * SECOND);
+        let (node, list) = (stage.leader(A), stage.list_in(A, "x"));
+        let player = stage.player_in(A);
+        limp(stage, node, 2 * SECOND);
+        for _ in 0..90 {
+            stage.commit(player, &[], &[&list]);
+            stage.run_for(SECOND);
+            assert!(!leads(stage, node));
+        }
+        stage.until("the lead to go back", |world| world.cluster.leader(A).is_some_and(|it| it.0 == node));
+    });
+}
+
+#[test]
+fn a_follower_that_limps_is_neither_handed_the_lead_nor_elected() {
+    for fault in [Fault::Stop, Fault::Crash] {
+        play(3, 3, |stage| {
+            stage.run_for(12 * SECOND);
+            let [leader, sick, sound] = crate::restarts::seats(stage, A);
+            limp(stage, sick, 2 * SECOND);
+            // An idle leader hears of that with its next heartbeat.
+            stage.run_for(SECOND);
+            stage.apply(fault(leader));
+            stage.run_for(2 * SECOND);
+            let starts = [sick, sound].map(|it| stage.cluster.count(it, A, Event::LeadersStarted));
+            assert_eq!(starts, [0, 1]);
+        });
+    }
+}
+
 #[test]
 fn the_lead_does_not_go_round_if_whoever_has_it_limps() {
     play(3, 3, |stage| {
