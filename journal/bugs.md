@@ -548,6 +548,7 @@ write the change checks it. These verdicts come from reading the changes to test
 
 | commit | change | verdict |
 |---|---|---|
+| [720](720-a-cell-that-is-alive-is-waited-for.md) | `a_slow_notice_of_a_keep_does_not_leave_the_home_pointing_at_a_former_owner` waits until the newer notice has been sent and taken, and no longer only hopes for it. | After a change of timing, none of its four seeds caught the planted `believe-old-news`. **It is stricter, but still hangs on luck:** 8 seeds of 16 catch the bug, and 7 did before. One of its own now does. Not yet checked by another. |
 | [721](721-leads-on-hosts-that-steal-time.md) | In `host/src/checkup`, what is excused beside busy fellows is a wait for a core, and no longer a frozen process. Fellows that are "about as bad" as a node that loses all of its time lose 50%, and not 30%. | **The rule has changed,** and is stricter: both old cases are now shunned. Not yet checked by another. |
 | `45b61e5` | The client that never reads asks for one answer again and again, not for 200 different ones. | **The old test was wrong.** A session stops at 2 MiB of unacknowledged answers, and the kernel buffers that much, so the node had no backlog and could not know that the client was deaf. The new test has the same deadline and final condition, and also makes another player commit throughout. Neither tells the limit of 16 MiB from that of 10 s. |
 | `85e5892` | The simulator's jitter is drawn from a range that is 500 µs longer. | **The simulator was wrong:** in fair weather the range was empty. No check changed, and the weather is no milder. |

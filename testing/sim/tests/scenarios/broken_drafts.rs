@@ -42,7 +42,10 @@ pub fn a_slow_notice_of_a_keep_does_not_leave_the_home_pointing_at_a_former_owne
         court(stage, a, x);
         let notice = stage.hold(B, "Moved {");
         stage.provoke(notice, b, &[], &[x]);
-        court(stage, c, x);
+        let newer = stage.hold(C, "Moved {");
+        stage.provoke(newer, c, &[], &[x]);
+        stage.apply(Fault::Heal(newer));
+        stage.run_for(SECOND);
         stage.apply(Fault::Heal(notice));
         stage.run_for(SECOND);
 
