@@ -17,6 +17,8 @@ A repeat for an object of over 16 KiB is dropped while the letter that lends it 
 
 We first did so for objects of any size. One of the three runs in `contention.rs` then took 44 s, where 25 are allowed, so small objects were left alone. Of 36 such runs, 35 now take as long as without the fix, and one takes 14 s in place of 28.
 
+The rule has since been [widened to objects of any size](../700-anchors-on-loan.md), and to a repeat that comes just after the loan has ended.
+
 ## What is left
 
 In that seed the tiny cache also had copies revoked as soon as they were sent, and a late loan went back unused while the task's session was read from disk. Both cost a further transfer, and neither was changed.

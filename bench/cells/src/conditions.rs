@@ -41,6 +41,9 @@ pub struct Conditions {
     /// It is slow only from this second of the play
     #[arg(long, value_name = "S", default_value_t = 0, requires = "slow_cell")]
     pub slow_from: u64,
+    /// And only until this one, as if its leader were replaced then
+    #[arg(long, value_name = "S", default_value_t = u64::MAX, hide_default_value = true, requires = "slow_cell")]
+    pub slow_until: u64,
     /// Each leader stands still so often a second
     #[arg(long, value_name = "N", default_value_t = 0.0, value_parser = amount)]
     pub pauses_per_s: f64,
@@ -60,7 +63,7 @@ impl Conditions {
     pub fn in_second(self, second: u64) -> Conditions {
         if second < self.settle {
             self.ideal()
-        } else if second < self.slow_from {
+        } else if !(self.slow_from..self.slow_until).contains(&second) {
             Conditions { slow_cell: 1.0, ..self }
         } else {
             self

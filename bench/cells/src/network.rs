@@ -20,6 +20,8 @@ pub struct Network {
     /// Each with its size.
     packets: BTreeMap<Slot, (usize, Packet)>,
     sent: u64,
+    /// For each pair of cells, the mail of its latest write.
+    held: Vec<Vec<Slot>>,
     /// By how many standard deviations each cell is further away than the median one. They are the same for every seed.
     deviations: Vec<f64>,
     /// Each cell's part of a hop, and that of a follower or a gateway.
@@ -41,6 +43,7 @@ impl Network {
         Network {
             packets,
             sent,
+            held: vec![Vec::new(); cells * cells],
             deviations,
             legs: vec![usual_leg; cells],
             usual_leg,
@@ -62,7 +65,7 @@ impl Network {
             // The gateway cannot read ahead, as a host does.
             Body::Gateway { .. } => Time(left_at.0 + STEP.as_micros() as u64 - 1) + self.way_to_players(cell),
             Body::Cell { cell: to, message } if !message.is_replication() => {
-                self.next_sweep(cell, left_at) + self.legs[cell] + self.legs[to.0 as usize]
+                return self.post_mail((cell, to.0 as usize), left_at, message.is_urgent(), bytes, packet);
             }
             _ => left_at + self.legs[cell] + self.usual_leg,
         };
@@ -82,6 +85,29 @@ impl Network {
         let entry = self.packets.first_entry().filter(|it| it.key().0 < before)?;
         let ((at, _), (bytes, packet)) = entry.remove_entry();
         Some((at, bytes, packet))
+    }
+
+    /// What `is_urgent` is written at once, with all that was held for its link.
+    fn post_mail(
+        &mut self,
+        (from, to): (usize, usize),
+        left_at: Time,
+        is_urgent: bool,
+        bytes: usize,
+        packet: Packet,
+    ) {
+        let written_at = if is_urgent { left_at } else { self.next_sweep(from, left_at) };
+        let (arrives_at, link) = (written_at + self.legs[from] + self.legs[to], from * self.legs.len() + to);
+        let mut held = std::mem::take(&mut self.held[link]);
+        for slot in held.extract_if(.., |(at, _)| *at != arrives_at).filter(|(at, _)| *at > arrives_at) {
+            self.packets
+                .remove(&slot)
+                .into_iter()
+                .for_each(|(bytes, packet)| self.post(arrives_at, bytes, packet));
+        }
+        self.post(arrives_at, bytes, packet);
+        held.push((arrives_at, self.sent));
+        self.held[link] = held;
     }
 
     fn post(&mut self, arrives_at: Time, bytes: usize, packet: Packet) {

@@ -77,6 +77,13 @@ fn a_cell_whose_host_has_become_slow_sheds_until_it_has_room() {
 }
 
 #[test]
+fn cells_whose_commits_are_slow_hand_their_players_to_the_others() {
+    let flags = "--uneven 1.5 --round-trip-ms 12 --beat-ms 8 --settle 3";
+    let output = run_sized("--cells 8 --players 1200 --warm-up 9", flags);
+    assert!(figure(&output, "10", 3) < 430.0, "the p99 is over 500 ms if they stay: {output}");
+}
+
+#[test]
 fn a_host_is_slow_from_the_second_that_is_given() {
     let output = run("--slow-cell 10 --slow-from 2");
     let excess = |second| figure(&output, second, 6) / figure(&output, second, 5);

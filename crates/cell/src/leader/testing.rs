@@ -12,7 +12,7 @@ use super::objects::Objects;
 use super::peers::Peers;
 use crate::packet::{Body, CellMessage, Input, LeaderNews, Message};
 use crate::state::books::Books;
-use crate::wire::mail::Mail;
+use crate::wire::mail::{Load, Mail};
 use crate::{CellId, Config, Layout, NodeId, Now, Time, Workers};
 
 pub const A: CellId = CellId(0);
@@ -134,6 +134,15 @@ impl Bench {
             _ => None,
         });
         mail.collect()
+    }
+
+    /// Mail from that cell tells of its load.
+    pub fn hear(&mut self, cell: CellId, load: Load) {
+        let mut other = Bench::new(B);
+        other.peers.send_receipt(A);
+        let (_, mail) = other.sent().remove(0);
+        self.peers
+            .note_mail(self.cx.now.time, &Mail { from: LeaderNews { cell, ..mail.from }, load, ..mail });
     }
 
     /// Commits, and has `to` take the letters.

@@ -25,6 +25,8 @@ pub(crate) struct Mail {
     /// How often the sender has gone back to fill a gap.
     pub rewinds: u32,
     pub asks: Asks,
+    /// It moves an anchor, whose users all wait meanwhile. So it is not held back to share a write.
+    pub is_urgent: bool,
     /// Taken first, so that a task arrives after the loans that it brings.
     pub parcels: Vec<Parcel>,
     pub unnumbered: Vec<Unnumbered>,
@@ -55,6 +57,8 @@ pub(crate) struct Load {
     pub tasks_per_s: u32,
     /// How long asks wait to be read.
     pub mail_lag: Duration,
+    /// The mean of its recent commits.
+    pub commit_us: u32,
     /// How many asks each other cell may have on their way to it.
     pub credits: u32,
     /// It is refusing new work.
@@ -75,6 +79,12 @@ pub(crate) struct Load {
     /// The mean seconds that a handler takes there, which shows a slow host.
     pub handler_s: f32,
     pub anchor_kind: AnchorKind,
+}
+
+impl Load {
+    pub fn commit_time(&self) -> Duration {
+        Duration::from_micros(self.commit_us.into())
+    }
 }
 
 /// The kind of object that households follow. The greater of two is the later.

@@ -1,7 +1,7 @@
 //! Lets a node's tasks, answers and mail share one write to each other node.
 //!
 //! A write costs both machines and the network about the same whatever it holds. Replication has few links, which are on every
-//! task's way, so it is written at once. All else is spread thinly over all links, and is written in *sweeps*: one write to each
+//! task's way, so it is written at once. So is the mail that moves an anchor. All else is spread thinly over all links, and is written in *sweeps*: one write to each
 //! link that has anything. Each sweep earns a pause, in which the next one gathers. A node that sends little, or over a network
 //! with room, has served its pause before it sends again, and holds nothing back. See journal/530-one-write-for-each-beat.md.
 

@@ -36,7 +36,7 @@ thread_local! {
 /// Whose thread sends. That decides which writes it makes itself, and which it leaves to the beat's thread.
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub enum Sender {
-    /// It writes only to the links that have replication's packets, which are few in a cluster of any size. A leader
+    /// It writes only to the links that have replication's packets or urgent mail, which are few in a cluster of any size. A leader
     /// may have answers for every node, and no time for so many system calls.
     Replica,
     /// A gateway's, or the one that sends for a busy leader. It also makes a sweep that is due, since it costs more to wake another.
@@ -77,8 +77,8 @@ impl Writes<'_> {
         self.links.push_sign_of_life(&outbox, packet);
         let is_queued = self.links.push(&outbox, packet);
         match &packet.body {
-            Body::Cell { message, .. } if message.is_replication() => {
-                outbox.is_vital.store(true, Relaxed);
+            Body::Cell { message, .. } if message.is_replication() || message.is_urgent() => {
+                outbox.is_vital.fetch_or(message.is_replication(), Relaxed);
                 if !self.urgent.iter().any(|listed| Arc::ptr_eq(listed, &outbox)) {
                     self.urgent.push_back(outbox);
                 }

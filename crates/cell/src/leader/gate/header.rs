@@ -55,7 +55,7 @@ impl Inbox<'_> {
         if peers.note_news(news) {
             placement.handle_new_leader();
             peers.resend(cx, objects, news.cell);
-            broker.ask_again();
+            broker.ask_again(news.cell);
             self.0.give_up_reads();
         }
     }

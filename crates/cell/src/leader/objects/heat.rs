@@ -1,7 +1,9 @@
 //! What an owner remembers of how an object is used. It is a hint, and is lost with the leader.
 
+use std::hash::BuildHasher;
 use std::time::Duration;
 
+use rustc_hash::FxBuildHasher;
 use unzoned_api::host::Access;
 
 use crate::{CellId, Time};
@@ -55,6 +57,11 @@ pub(crate) struct Heat {
 
 /// Stands for a key or a kind. Two may have the same, so it serves only for guesses.
 pub(crate) type Tag = u16;
+
+/// The same in every cell, and never zero.
+pub(crate) fn tag(text: &str) -> Tag {
+    ((FxBuildHasher.hash_one(text) >> 32) as Tag).max(1)
+}
 
 /// What a session's tasks have been sharing with others.
 #[derive(Clone, Copy, Debug, Default)]

@@ -6,14 +6,11 @@
 //!
 //! Tasks that use a *crowd's* object teach nothing, or a raid would send everybody to the boss.
 
-use std::hash::BuildHasher;
-
-use rustc_hash::FxBuildHasher;
 use unzoned_api::Key;
 
 use super::SETTLING;
 use super::belongings::{Belongings, MAX_KINDS};
-use crate::leader::objects::heat::{HEAVY, Habit, Habits, Tag, weight};
+use crate::leader::objects::heat::{HEAVY, Habit, Habits, Tag, tag, weight};
 use crate::leader::peers::Peers;
 use crate::wire::mail::AnchorKind;
 use crate::{CellId, Time};
@@ -77,11 +74,6 @@ impl Score {
     }
 }
 
-/// The same in every cell, and never zero.
-pub(super) fn tag(text: &str) -> Tag {
-    ((FxBuildHasher.hash_one(text) >> 32) as Tag).max(1)
-}
-
 impl Anchors {
     /// Takes in what the others' mail says. This cell has so many tasks a second, and so many `cells` work.
     pub(super) fn listen(&mut self, now: Time, peers: &Peers, ours_per_s: f32, cells: usize) {
@@ -100,6 +92,11 @@ impl Anchors {
 
     pub(super) fn is_of_anchor_kind(&self, key: &Key) -> bool {
         tag(key.kind()) == self.kind.tag
+    }
+
+    /// The anchor kind, unless players own objects of it.
+    pub(super) fn shared_kind(&self) -> Option<Tag> {
+        Some(self.kind.tag).filter(|&it| it != 0 && self.belongings.kinds().all(|kind| tag(kind) != it))
     }
 
     /// Whether it is of the anchor kind, and players keep to one of those.

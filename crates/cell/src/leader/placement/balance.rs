@@ -192,6 +192,7 @@ impl Balance {
     fn round(&mut self, cx: &mut Context, objects: &Objects, peers: &mut Peers, rng: &mut impl Rng) {
         let (now, here) = (cx.now.time, objects.here());
         let seconds = (now - std::mem::replace(&mut self.round_at, now)).as_secs_f32();
+        self.meter.is_slow = peers.is_slow(now, here);
         // More cells must bring more disks than they add to the logs.
         let growth = 1.0 + CROSSING_LOGS * self.meter.crossings.per_s / self.meter.tasks.per_s.max(1.0);
         let has_other_disks = cx.layout.nodes.len() as f32 > growth * cx.layout.replicas(here).len() as f32;

@@ -11,11 +11,11 @@ use smol_str::SmolStr;
 use unzoned_api::Key;
 use unzoned_api::host::Access;
 
-use super::anchors::{Shared, tag};
+use super::anchors::Shared;
 use super::packing::ROUND;
 use super::{Gift, Placement, SETTLING, Sighting, is_cold};
 use crate::leader::Context;
-use crate::leader::objects::heat::{HEAVY, HOT, Heat, Tag};
+use crate::leader::objects::heat::{HEAVY, HOT, Heat, Tag, tag};
 use crate::leader::objects::{Objects, Usage};
 use crate::leader::peers::Peers;
 use crate::request::SESSION_KIND;

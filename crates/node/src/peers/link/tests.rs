@@ -265,12 +265,12 @@ fn probe(to: NodeId) -> Packet {
     let load = json!({
         "tasks_per_s": 0, "is_drowning": false, "is_in_storm": false, "mail_lag": zero, "credits": 2, "congested": false, "stuck": false,
         "room": 0, "crew": {"edition": 0, "last": 0}, "busy": 0, "handler_s": 0,
-        "anchor_kind": {"edition": 0, "tag": 0}, "shuns_newcomers": false,
+        "anchor_kind": {"edition": 0, "tag": 0}, "shuns_newcomers": false, "commit_us": 0,
     });
     let mail = json!({
         "from": LeaderNews { cell: CellId(0), leader: SENDER, term: 1 }, "load": load, "fullness": "Roomy",
         "dateline": {"cut": 0, "committed": 0, "last_era": 0}, "taken": 7, "rewinds": 0, "parcels": [],
-        "asks": {"sent": 0, "read": null},
+        "asks": {"sent": 0, "read": null}, "is_urgent": false,
         "unnumbered": [{"Hint": {"Sent": {"letter": 3, "rewinds": 0}}}, {"Hint": "HowBusy"}],
     });
     let input = json!({"Mail": [{"term": 1, "sender": 5, "serial": 1}, mail]});
