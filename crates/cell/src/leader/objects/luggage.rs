@@ -11,6 +11,8 @@ use unzoned_api::Key;
 #[derive(Debug)]
 pub(crate) struct Luggage {
     pub loan: LoanId,
+    /// Its visitor is only sampled, and would otherwise count for none or for many.
+    pub is_used_once: bool,
     keys: Vec<Key>,
 }
 
@@ -37,19 +39,20 @@ impl Objects {
             return None;
         }
         keys.iter().zip(cargo).for_each(|(key, cargo)| self.hold_loan(from, key, cargo, true));
-        Some(Luggage { loan, keys })
+        Some(Luggage { loan, is_used_once: false, keys })
     }
 
     /// Gives back those that are spent, and makes ordinary loans of the rest. Returns whether any has gone back.
     pub fn unpack(
         &mut self,
-        Luggage { keys, .. }: Luggage,
+        Luggage { keys, is_used_once, .. }: Luggage,
         mut is_spent: impl FnMut(&Objects, &Key, &Borrowed) -> bool,
     ) -> bool {
         let mut spent = Vec::with_capacity(keys.len());
         for key in keys {
             let nth = self.loans.get_index_of(&key).expect("luggage does not leave");
-            self.loans[nth].is_luggage = false;
+            let loan = &mut self.loans[nth];
+            (loan.is_luggage, loan.uses) = (false, if is_used_once { 1 } else { loan.uses });
             if is_spent(self, &key, &self.loans[nth]) {
                 spent.extend(self.loans.swap_remove_index(nth).map(|(key, loan)| (key, loan.uses)));
             }

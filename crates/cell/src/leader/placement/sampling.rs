@@ -18,6 +18,10 @@ impl Sampling {
         self.mask = (1 << ((tasks_per_s / AMPLE_PER_S) as u32).clamp(1, MAX_SHARE).ilog2()) - 1;
     }
 
+    pub fn is_on(&self) -> bool {
+        self.mask > 0
+    }
+
     /// How many tasks the next one stands for, which may be none. It goes by a random number, since tasks may come in a pattern.
     #[inline]
     pub fn draw(&self, dice: u32) -> u8 {

@@ -22,6 +22,8 @@ const MAX_KEYS: usize = 8;
 const FORGOTTEN_AFTER: Duration = Duration::from_secs(10);
 /// A trail is held while at least this share of the recent ones was followed.
 const WORTHWHILE: f32 = 0.4;
+/// After so many tasks in a row that have not followed a trail, a sample of the next will do.
+const IGNORED_BY: u8 = 32;
 /// A hold lasts this many times the slowest recent commit longer, since the next task's loans have to commit too.
 const COMMITS: u32 = 2;
 const MAX_COMMIT_TIME: Duration = Duration::from_millis(250);
@@ -44,6 +46,8 @@ struct Trail {
     /// With the time since which it has been expected, if it was new to that task, or has been its caller's own since it was.
     keys: SmallVec<[(Key, Option<Time>); 4]>,
     followed: f32,
+    /// How many tasks in a row have had no use for it.
+    ignored: u8,
 }
 
 #[derive(Debug)]
@@ -76,7 +80,7 @@ impl Trails {
             is_news |= before.is_none();
             trail.keys.push((key.clone(), before.map_or(Some(now), |since| since.filter(|_| *own))));
         }
-        trail.at = now;
+        (trail.at, trail.ignored) = (now, if is_followed { 0 } else { trail.ignored.saturating_add(1) });
         // One player's tasks in a row say nothing of the next player's.
         if is_followed || is_news {
             trail.followed += (f32::from(is_followed) - trail.followed) / 8.0;
@@ -92,6 +96,16 @@ impl Trails {
     /// Whether its tasks follow a trail, and one has run since this time.
     pub fn has_moved(&self, of: &Key, since: Time) -> bool {
         self.followed(of).is_some_and(|trail| trail.at > since)
+    }
+
+    /// Whether its tasks have no use for each other's objects. Only tasks in a row show a trail, so until then all are looked at.
+    pub fn is_ignored(&self, of: &Key) -> bool {
+        self.trails.get(of).is_some_and(|trail| trail.ignored >= IGNORED_BY && trail.followed < WORTHWHILE)
+    }
+
+    /// A task that has come for it lacks something, which may be its trail.
+    pub fn doubt(&mut self, of: &Key) {
+        self.trails.get_mut(of).into_iter().for_each(|trail| trail.ignored = 0);
     }
 
     fn followed(&self, of: &Key) -> Option<&Trail> {
@@ -178,6 +192,17 @@ mod tests {
     #[test]
     fn nothing_is_held_for_tasks_that_ignore_the_last_one() {
         assert_eq!(after((1..=20).map(|hitter| vec![hitter])).holds(Time(0), &player(20)), None);
+    }
+
+    #[test]
+    fn a_sample_will_do_only_while_tasks_ignore_the_last_one_and_lack_nothing() {
+        let (lot, hitters) = (Key::from("lot"), || (1..=40).map(|hitter| vec![hitter]));
+        assert!(!after((1..=300).map(|bidder| vec![bidder, bidder - 1])).is_ignored(&lot));
+        assert!(!after(hitters().chain([vec![41, 40]])).is_ignored(&lot));
+        let mut trails = after(hitters());
+        assert!(trails.is_ignored(&lot));
+        trails.doubt(&lot);
+        assert!(!trails.is_ignored(&lot));
     }
 
     #[test]

@@ -26,12 +26,14 @@ impl Dispatch<'_> {
     }
 
     /// It must have run, or have pinned what it needs, before the broker's next turn.
-    pub fn receive(&mut self, Visitor { job, luggage }: Visitor) {
+    pub fn receive(&mut self, Visitor { mut job, mut luggage }: Visitor) {
         let (waiting, objects) = (&self.jobs.waiting, &*self.objects);
         let is_ready = job.needs.iter().all(|Need { key, access, .. }| {
             (luggage.as_ref().is_some_and(|it| it.has(key)) || objects.get(key, *access).is_some())
                 && !waiting.is_reserved(key, *access, job.age)
         });
+        job.turn.is_routine &= is_ready;
+        luggage.iter_mut().for_each(|it| it.is_used_once = job.turn.is_routine);
         self.broker.luggage.extend(luggage);
         if is_ready { self.attempt(job) } else { self.review(job) }
     }
@@ -49,6 +51,8 @@ impl Dispatch<'_> {
             ..
         } = visit;
         let story = Story::of_visitor(retries, travels, &key);
+        // The diary counts every retry, and a loan that several tasks use may be worth keeping.
+        let is_routine = retries == 0 && errand.has_one_task() && self.placement.samples_visitors(&key);
         if let Some(location) =
             self.placement.locations.correction(self.cx.now.time, self.objects, &key, believed)
         {
@@ -64,6 +68,7 @@ impl Dispatch<'_> {
         let mut job = Box::new(Job { needs, path, ..self.job(errand, born_us) });
         (job.turn.travels, job.turn.waited, job.turn.story, job.turn.luck.minted) =
             (travels, true, story, minted);
+        job.turn.is_routine = is_routine;
         Some(job)
     }
 }

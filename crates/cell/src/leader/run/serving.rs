@@ -358,7 +358,11 @@ impl Serving<'_> {
     /// How many tasks the present one stands for with placement.
     #[inline]
     pub fn draw(&mut self) -> u8 {
-        if self.turn.waited { 1 } else { self.scene.sampling.draw(self.rng.random()) }
+        if self.turn.waited && !self.turn.is_routine {
+            1
+        } else {
+            self.scene.sampling.draw(self.rng.random())
+        }
     }
 
     #[inline]
