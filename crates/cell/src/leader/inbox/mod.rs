@@ -9,8 +9,8 @@ use super::gate::asks::Ask;
 use super::objects::{Luggage, Objects};
 use super::scheduler::Dispatch;
 use crate::CellId;
-use crate::state::books::Tenure;
-use crate::wire::mail::{Hint, Mail, Unnumbered};
+use crate::state::books::{Letter, Tenure};
+use crate::wire::mail::{Hint, Mail, Parcel, Unnumbered};
 
 /// Mail concerns every room that the scheduler works with.
 pub(super) struct Inbox<'a>(pub Dispatch<'a>);
@@ -21,6 +21,7 @@ const KEYS_AHEAD: usize = 128;
 /// Starts to bring what these mails are about into the processor's cache. Returns how many of them that covers.
 pub(super) fn prefetch<'m>(objects: &Objects, mails: impl Iterator<Item = &'m Mail>) -> usize {
     let (mut keys, mut covered) = (SmallVec::<[Key; KEYS_AHEAD]>::new(), 0);
+    let mut luggage = SmallVec::<[&Key; KEYS_AHEAD]>::new();
     for mail in mails {
         let asked = mail.unnumbered.iter().filter_map(|message| match message {
             Unnumbered::Hint(Hint::Want(want)) => Some(&want.key),
@@ -28,14 +29,22 @@ pub(super) fn prefetch<'m>(objects: &Objects, mails: impl Iterator<Item = &'m Ma
             Unnumbered::Visit(visit) => Some(&visit.drawn_by.0),
             _ => None,
         });
-        let all = mail.parcels.iter().flat_map(|parcel| parcel.letter.keys()).chain(asked);
-        keys.extend(all.take(KEYS_AHEAD - keys.len()).cloned());
+        for Parcel { letter, .. } in &mail.parcels {
+            let room = KEYS_AHEAD.saturating_sub(keys.len() + luggage.len());
+            match letter {
+                // Only the books are asked about these.
+                Letter::Loans(loans) => luggage.extend(loans.keys.iter().take(room)),
+                _ => keys.extend(letter.keys().take(room).cloned()),
+            }
+        }
+        keys.extend(asked.take(KEYS_AHEAD.saturating_sub(keys.len() + luggage.len())).cloned());
         covered += 1;
-        if keys.len() == KEYS_AHEAD {
+        if keys.len() + luggage.len() >= KEYS_AHEAD {
             break;
         }
     }
     objects.prefetch(&keys);
+    objects.draft.books().prefetch(luggage.iter().copied());
     covered
 }
 
