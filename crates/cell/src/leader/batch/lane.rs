@@ -112,7 +112,7 @@ impl Lane {
                 }
             }
             if let Some(Run { uses, reply_bytes, .. }) = &item.run {
-                order.append(uses.start, &mut desk.uses[uses.clone()], *reply_bytes);
+                order.append(uses.clone(), desk.uses, *reply_bytes);
             }
         }
         let uses: &'a Uses = uses;

@@ -3,6 +3,7 @@
 //! One lane at a time has it. Every use of an object by a lane that has had its turn has a number, and the object
 //! carries those of its last write and its first read. Numbers only grow, so a batch leaves nothing to be cleared.
 
+use std::ops::Range;
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 use std::time::Duration;
 
@@ -106,11 +107,12 @@ impl<'a> Order<'a> {
         uses[(number - first) as usize].written.clone()
     }
 
-    /// A run takes effect. Its uses start at this place among its lane's.
+    /// A run takes effect, which has this stretch of its lane's uses.
     #[inline]
-    pub fn append(&mut self, start: usize, uses: &mut [Use], reply_bytes: usize) {
+    pub fn append(&mut self, run: Range<usize>, ours: &mut [Use], reply_bytes: usize) {
         self.turn_bytes += reply_bytes;
-        for (it, number) in uses.iter_mut().zip(self.next + start as u64..) {
+        let (earlier, uses) = ours[..run.end].split_at_mut(run.start);
+        for (it, number) in uses.iter_mut().zip(self.next + run.start as u64..) {
             let Some(place) = it.place else {
                 if it.writes() {
                     self.turn_bytes += it.bytes as usize;
@@ -120,11 +122,15 @@ impl<'a> Order<'a> {
             };
             let marks = self.objects.at(place).marks;
             if it.writes() {
-                it.is_first = marks.written.load(Relaxed) < self.first;
+                let last = marks.written.load(Relaxed);
+                it.is_first = last < self.first;
                 if it.is_first {
                     self.turn_bytes += it.bytes as usize;
                 } else {
                     self.count_later_write(place, it.bytes);
+                    // Nobody will read it again, so a hot object's next version can have its memory while that is warm.
+                    let replaced = last.checked_sub(self.next).and_then(|at| earlier.get_mut(at as usize));
+                    replaced.filter(|it| !it.is_first).into_iter().for_each(|it| it.written = Some(None));
                 }
                 marks.written.store(number, Relaxed);
             } else if marks.read.load(Relaxed) < self.first {

@@ -14,7 +14,8 @@ pub(crate) struct Use {
     pub place: Option<Place>,
     /// The most that has been asked for.
     pub access: Access,
-    /// `Some(None)` deletes the object. Once that is in the cache, this may be the old value, for the lane's next thread to free.
+    /// `Some(None)` deletes the object, unless a later write has replaced this one. Once that is in the cache, this may be the
+    /// old value, for the lane's next thread to free.
     pub written: Option<Option<Value>>,
     /// About the size of what is written.
     pub bytes: u32,
