@@ -1,8 +1,8 @@
 //! Takes another cell's letters, each once and in order.
 
 use crate::leader::commit::{Released, SMALL_BYTES};
-use crate::leader::inbox::Inbox;
-use crate::leader::objects::{Luggage, heat};
+use crate::leader::inbox::{Inbox, Unclaimed};
+use crate::leader::objects::heat;
 use crate::leader::rights::Demands;
 use crate::leader::scheduler::Dispatch;
 use crate::planted::{self, Bug};
@@ -19,7 +19,7 @@ impl Inbox<'_> {
         from: CellId,
         rewinds: u32,
         parcels: Vec<Parcel>,
-        luggage: &mut Vec<Luggage>,
+        luggage: &mut Unclaimed,
     ) -> bool {
         let now = self.0.cx.now.time;
         for parcel in parcels {

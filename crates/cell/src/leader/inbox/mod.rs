@@ -15,6 +15,9 @@ use crate::wire::mail::{Hint, Mail, Parcel, Unnumbered};
 /// Mail concerns every room that the scheduler works with.
 pub(super) struct Inbox<'a>(pub Dispatch<'a>);
 
+/// What a mail's letters have brought, until its visitors come.
+type Unclaimed = SmallVec<[Luggage; 4]>;
+
 /// So many keys' records stay in the processor's cache until they are used.
 const KEYS_AHEAD: usize = 128;
 
@@ -54,15 +57,15 @@ impl Inbox<'_> {
         if !self.heed_header(&mail) {
             return;
         }
-        let mut luggage = Vec::new();
+        let mut luggage = Unclaimed::new();
         if self.take_letters(from, mail.rewinds, mail.parcels, &mut luggage) {
             self.handle_unnumbered(from, mail.unnumbered, &mut luggage);
         }
         // A letter that is sent again comes without its visitor.
-        self.0.broker.luggage.append(&mut luggage);
+        self.0.broker.luggage.extend(luggage);
     }
 
-    fn handle_unnumbered(&mut self, from: CellId, all: Vec<Unnumbered>, luggage: &mut Vec<Luggage>) {
+    fn handle_unnumbered(&mut self, from: CellId, all: Vec<Unnumbered>, luggage: &mut Unclaimed) {
         // Visitors come in the order of their letters.
         luggage.reverse();
         for message in all {

@@ -21,6 +21,7 @@ use std::collections::BTreeMap;
 
 use bytes::Bytes;
 use indexmap::IndexMap;
+use indexmap::map::Entry;
 use serde::{Deserialize, Serialize};
 use unzoned_api::Key;
 use unzoned_api::host::{Access, Salted};
@@ -324,16 +325,7 @@ impl Books {
     fn enter(&mut self, op: Op, effects: &mut impl FnMut(Effect<'_>)) {
         match op {
             Op::Write { key, change } => effects(Effect::Changed(key, change)),
-            Op::WriteBorrowed { key, change } => {
-                let Some(Claim { loan: Some(Loan::In { changes, .. }), .. }) = self.claims.get_mut(&key)
-                else {
-                    panic!("writing {key}, which is not borrowed");
-                };
-                if !change.builds_on_earlier() {
-                    changes.clear();
-                }
-                changes.push(change);
-            }
+            Op::WriteBorrowed { key, change } => self.write_borrowed(&key, change),
             Op::Lend { key, to } => {
                 let (id, stamp) = self.next_loan(to);
                 let keepable = self.lend(&key, to, id, stamp);
@@ -395,6 +387,17 @@ impl Books {
             }
             Op::Note(note) => self.note(note),
         }
+    }
+
+    /// What [`Op::WriteBorrowed`] does.
+    pub fn write_borrowed(&mut self, key: &Key, change: Change) {
+        let Some(Claim { loan: Some(Loan::In { changes, .. }), .. }) = self.claims.get_mut(key) else {
+            panic!("writing {key}, which is not borrowed");
+        };
+        if !change.builds_on_earlier() {
+            changes.clear();
+        }
+        changes.push(change);
     }
 
     fn channel_mut(&mut self, peer: CellId) -> &mut Channel {
@@ -534,11 +537,13 @@ impl Books {
 
     /// Changes a key's record, and forgets it if it then says nothing.
     fn edit<T>(&mut self, key: &Key, change: impl FnOnce(&mut Claim) -> T) -> T {
-        let at = self.claims.get_index_of(key);
-        let at = at.unwrap_or_else(|| self.claims.insert_full(key.clone(), Claim::default()).0);
-        let result = change(&mut self.claims[at]);
-        if self.claims[at].is_blank() {
-            self.claims.swap_remove_index(at);
+        let mut claim = match self.claims.entry(key.clone()) {
+            Entry::Occupied(claim) => claim,
+            Entry::Vacant(place) => place.insert_entry(Claim::default()),
+        };
+        let result = change(claim.get_mut());
+        if claim.get().is_blank() {
+            claim.swap_remove();
         }
         result
     }

@@ -16,8 +16,9 @@ use crate::state::format::{self, FORMAT, Retired};
 use crate::state::overlay::{Change, ChangeRef};
 use crate::{CellId, Run};
 
-/// The first byte of an [`Op::Write`].
+/// The first byte of an [`Op::Write`], and of an [`Op::WriteBorrowed`].
 const WRITE: u8 = 0;
+const WRITE_BORROWED: u8 = 1;
 
 /// A letter's place among those that one cell has sent to another, from 1.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -325,6 +326,14 @@ impl Op {
         entry.push(WRITE);
         put_bytes(entry, key.as_str().as_bytes());
         change.put(entry);
+    }
+
+    /// The same for an [`Op::WriteBorrowed`].
+    #[inline]
+    pub fn encode_borrowed_write(key: &Key, change: ChangeRef, entry: &mut Vec<u8>) {
+        let start = entry.len();
+        Op::encode_write(key, change, entry);
+        entry[start] = WRITE_BORROWED;
     }
 
     /// Takes the first op off an entry, if it is a whole [`Op::Write`].
