@@ -185,6 +185,8 @@ AI models did all of this work, the reviews and the attempts to break a fix incl
 - [430](430-what-a-run-costs.md) What a run costs, and a quarter of it gone
 - [500](500-what-stands-in-the-leaders-way.md) What stands in the leader's way: bytes by kind, and three flat profiles
 - [501](501-long-round-trips.md) The leader on long round trips: more entries in flight, and a read that lost
+- [710](710-a-cheaper-visit.md) A cheaper visit to a hot object: eight cuts, and a leader played alone
+- [711](711-what-a-packed-task-costs.md) Why a packed task costs more than in 0.3: wake-ups, and not the leader
 - [176](176-logins-wait-for-their-objects.md) Logins wait for their objects
 - [220](220-crowds-queue-apart.md) Crowds queue apart
 - [221](221-storms-that-fed-themselves.md) Storms that fed themselves
