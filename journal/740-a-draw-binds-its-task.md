@@ -59,6 +59,7 @@ Forty seeds each of fifteen kinds, with that task added, all passed. Of their 11
 
 On five real nodes of an unoptimized build, two were killed for 24 s. Meanwhile 300 players sent a task with a chance of 10% and a time to live of 300 ms. Of 7,759 tasks, 761 won, which is 9.8%, and the prizes held exactly 761.
 295 of the wins committed only once the nodes were back. The limit on overdue tasks was 256 in all these runs.
+With 64, the real nodes had 547 wins in 5,239 commits, which is 10.4%, and paid 547. 228 players waited, and 4,520 tasks were `unavailable` before they ran.
 
 ## What it costs
 
