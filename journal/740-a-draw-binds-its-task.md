@@ -70,6 +70,14 @@ With 64, the real nodes had 547 wins in 5,239 commits, which is 10.4%, and paid 
   Beyond that the name is `unavailable` even for outcomes that need no dead cell. That ends about a second after the cell's return, or within 30 s if the players have gone.
 - **The format** of a session has one more field, and the wire one more number in a request that passes between cells.
 
+`cells --waits --counted --shrunk --cells 4 --players 1000 --warm-up 2 --seconds 3` ran once on each side of the change, in a development build under Cachegrind. That counts the whole program, so it shows only that nothing large has changed.
+No load was measured in which most tasks are bound.
+
+| load | instructions before | after | log bytes for each task |
+|---|--:|--:|---|
+| `--scenario peak --rate 5000`, which never draws | 16.218 billion | 16.225 | 604 in both, and all other counts are equal too |
+| `--game matches`, whose lobby draws | 7.196 billion | 7.224 | 166 and 164. The two runs take different courses |
+
 ## What is left
 
 - A player who sees a task wait knows something of its draw, and can change what it will read from another session. No runtime can prevent that while a draw decides what is fetched. A scheduled draw has the same limit.
