@@ -292,3 +292,4 @@ AI models did all of this work, the reviews and the attempts to break a fix incl
 - [553](553-storms-and-faults-on-forty.md) Storms and faults on forty servers
 - [690](690-the-main-job-at-full-size.md) The main job at full size, on 150 servers: where the time went, and the first trials
 - [700](700-anchors-on-loan.md) Anchors on loan, slow cells and sick ones
+- [701](701-full-size-again.md) The main job at full size, again
