@@ -20,7 +20,8 @@ Six nodes on a quiet machine of 32 cores, delays of 2 and 1 ms, and 100,000 task
 | writing to other nodes | 2.9 | 3.1 | 3.1 |
 | checkpoints and tidying | 3.9 and up to 0.8 | 3.9 | 4.4 |
 
-So in these short runs the gap is 5%. The 13 to 18% were of 60 s after 30, in which 92b0118b took 62 to 67. Those were not run again, so the rest of that gap is still untraced.
+So the gap is 5%, and half of that is the simulated network. Three more turns, of 20 s after 30, agree: 92b0118b took 67, 71 and 69, and ac1c0aa7 74, 73 and 73, with the same threads grown.
+The 13 to 18% were of 60 s after 30, in which 92b0118b took 62 to 67. We could not make so large a gap appear again.
 
 ## It is not the leader
 
