@@ -45,9 +45,7 @@ Each is in the [known issues](../docs/limits.md). Its test runs with all the oth
 | [one-search-reserves-all-it-has-read](bugs/one-search-reserves-all-it-has-read.md) | [`one-search-reserves-all-it-has-read.py`](../testing/open-bugs/cases/one-search-reserves-all-it-has-read.py) |
 | [piled-timers-starve-a-task](bugs/piled-timers-starve-a-task.md) | [`piled-timers-starve-a-task.py`](../testing/open-bugs/cases/piled-timers-starve-a-task.py) |
 | [writes-get-sound-disks-shunned](bugs/writes-get-sound-disks-shunned.md) | [`writes-get-sound-disks-shunned.py`](../testing/open-bugs/cases/writes-get-sound-disks-shunned.py) |
-| [quiet-node-thinks-it-is-overloaded](bugs/quiet-node-thinks-it-is-overloaded.md) | `known_bug_the_limit_stays_at_its_maximum_while_a_few_tasks_are_answered_promptly` |
 | [any-new-leader-resends-all](bugs/any-new-leader-resends-all.md) | `known_bug_a_new_leader_of_a_cell_that_nobody_uses_costs_no_requests` |
-| [shunned-players-are-sent-to-a-dead-node](bugs/shunned-players-are-sent-to-a-dead-node.md) | `known_bug_every_player_of_a_sick_machine_is_soon_sent_to_a_node_that_is_alive` |
 | [cut-zone-freezes-its-watchers](bugs/cut-zone-freezes-its-watchers.md) | [`cut-zone-freezes-its-watchers.py`](../testing/open-bugs/cases/cut-zone-freezes-its-watchers.py) |
 | [guess-makes-a-task-unavailable](bugs/guess-makes-a-task-unavailable.md) | [`guess-makes-a-task-unavailable.py`](../testing/open-bugs/cases/guess-makes-a-task-unavailable.py) |
 | [ticks-stay-in-a-resting-cell](bugs/ticks-stay-in-a-resting-cell.md) | [`ticks-stay-in-a-resting-cell.py`](../testing/open-bugs/cases/ticks-stay-in-a-resting-cell.py) |
@@ -101,6 +99,8 @@ Each is in the [known issues](../docs/limits.md). Its test runs with all the oth
 
 | bug | how it showed |
 |---|---|
+| [shunned-players-are-sent-to-a-dead-node](bugs/shunned-players-are-sent-to-a-dead-node.md) | A shunned node kept sending some players to a dead one |
+| [quiet-node-thinks-it-is-overloaded](bugs/quiet-node-thinks-it-is-overloaded.md) | After a quiet time, a node refused part of a burst |
 | [query-misses-a-changed-object](bugs/query-misses-a-changed-object.md#a-raised-revision), in part | A query missed an object whose indexed field a function read in another way, under a raised revision |
 | [changed-key-hides-entries](bugs/changed-key-hides-entries.md#the-compiler-proves-the-order) | A range missed a key that a written `Ord` had moved into it |
 | [erasure-misses-format-7](bugs/erasure-misses-format-7.md) | An erasure ended, and the reply to a read that 0.2 had stored still held the account's events |

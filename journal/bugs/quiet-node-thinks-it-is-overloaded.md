@@ -1,6 +1,6 @@
 # quiet-node-thinks-it-is-overloaded: after a quiet time, a node refuses a burst
 
-**Open.** A model that had not written the code found it, on real processes of ac1c0aa7.
+A model that had not written the code found it, on real processes of ac1c0aa7.
 
 ## How it showed
 
@@ -10,10 +10,16 @@ For some seconds, nine players sent about one task a second between them. Then 2
 
 The limiter takes the last window's rate for the cluster's capacity (`adjust`, in `crates/gateway/src/limiter.rs`). In a quiet time that is only the demand. The task that is being answered still counts as held, so under about three tasks a second for a gateway thread, every window is slow. The limit then falls to its minimum, and stays there.
 
-## A cure to try
+## Fix
 
-Call no window slow while fewer tasks than `min_in_flight` are held and the answers were prompt. That has not been built.
+A window says nothing of capacity if it took long to fill, few tasks are held, and none was late. It is then slow only if its answers were.
+
+The first try ignored any backlog below `min_in_flight`. That also changed how a slow world sheds a real overload, so it was narrowed.
+
+## What it cost
+
+Nothing that is known.
 
 ## Its test
 
-`known_bug_the_limit_stays_at_its_maximum_while_a_few_tasks_are_answered_promptly`, in that file, gives the limiter a minute of prompt answers.
+`the_limit_stays_at_its_maximum_while_a_few_tasks_are_answered_promptly`, in that file, was the bug's expected failure.

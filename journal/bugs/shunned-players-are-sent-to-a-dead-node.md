@@ -1,6 +1,6 @@
 # shunned-players-are-sent-to-a-dead-node: a shunned node keeps sending some players to a dead one
 
-**Open.** A model that had not written the code found it, on real processes of ac1c0aa7.
+A model that had not written the code found it, on real processes of ac1c0aa7.
 
 ## How it showed
 
@@ -10,10 +10,14 @@ Of eight nodes, the working leader was killed. Another, with 120 players, then s
 
 `refuge`, in `crates/gateway/src/moves.rs`, picks a node by the connection's id alone, so always the same one. Its list has every node that does not yet count as lost. Each hint in vain doubles the wait for the next.
 
-## A cure to try
+## Fix
 
-Add the count of hints to the choice, and pick only among nodes that now lead a cell. That has not been built.
+Each hint in vain moves on to the next node. A node that has lost a lead which the layout gives it is passed over while there is another, so players no longer go to other shunned nodes either.
+
+## What it cost
+
+Nothing that is known.
 
 ## Its test
 
-`known_bug_every_player_of_a_sick_machine_is_soon_sent_to_a_node_that_is_alive`, in `crates/gateway/src/tests/moves.rs`, looks at the hints.
+`every_player_of_a_sick_machine_is_soon_sent_to_a_node_that_is_alive`, in `crates/gateway/src/tests/moves.rs`, was the bug's expected failure.

@@ -147,7 +147,9 @@ impl Limiter {
         let is_queued = window.slow_samples * 2 > window.samples;
         let is_general = is_queued || window.late * 10 > window.finished * 9;
         let finishes_in = |time: Duration| (window.finished as f64 * time.div_duration_f64(length)) as usize;
-        let is_slow = is_general || load.moving_tasks > finishes_in(3 * self.tolerated());
+        // The rate is then only the demand.
+        let is_quiet = load.tasks < self.min && window.late == 0 && length > 3 * self.tolerated();
+        let is_slow = is_general || !is_quiet && load.moving_tasks > finishes_in(3 * self.tolerated());
         let weight = if load.tasks > finishes_in(LONG_BACKLOG * WINDOW) { LONG_BACKLOG } else { 1 };
         self.is_general = if is_slow { is_general } else { self.is_general };
         self.slow_windows = if is_slow { self.slow_windows.saturating_add(weight) } else { 0 };
@@ -183,10 +185,9 @@ mod tests {
         assert_eq!(is_queued, [false, false, false, true, false]);
     }
 
-    /// A known bug: `journal/bugs/quiet-node-thinks-it-is-overloaded.md`.
+    /// See journal/bugs/quiet-node-thinks-it-is-overloaded.md.
     #[test]
-    #[should_panic(expected = "a quiet time counts as overload")]
-    fn known_bug_the_limit_stays_at_its_maximum_while_a_few_tasks_are_answered_promptly() {
+    fn the_limit_stays_at_its_maximum_while_a_few_tasks_are_answered_promptly() {
         let is_overloaded_by_a_task_every = |gap_ms: usize| {
             let (mut limiter, took) = (Limiter::new(&Config::default()), Duration::from_millis(10));
             // The task whose answer is sampled is the only one here.

@@ -3,7 +3,7 @@
 //! It is only advice, and it is given only with an answer, so an idle player is never moved. A response names
 //! the cell that owns the session, wherever the task ran, so a mere visit to another cell does not show here.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -124,13 +124,9 @@ impl Moves {
             return;
         }
         let (Some(policy), Some(mover)) = (context.config.moves, self.movers.get_mut(&id)) else { return };
-        let refuge = || {
-            let share = id.0 as usize % self.addresses.len().saturating_sub(1).max(1);
-            self.evacuees
-                .and_then(|_| self.addresses.keys().copied().filter(|&it| it != self.node).nth(share))
-        };
+        // This node stands for any other.
         mover.away = other
-            .or_else(refuge)
+            .or(self.evacuees.map(|_| self.node))
             .map(|other| mover.away.filter(|&(node, _)| node == other).unwrap_or((other, now)));
         let Some((mut node, since)) = mover.away else { return };
         let is_due = now - since >= policy.after && now >= mover.not_before;
@@ -144,8 +140,10 @@ impl Moves {
         if !is_due || !is_calm && self.evacuees.is_none() {
             return;
         }
-        if !is_among_its_share(id, node, context) {
-            let Some(elsewhere) = refuge() else { return mover.not_before = now + policy.rest };
+        if node == self.node || !is_among_its_share(id, node, context) {
+            let turn = id.0.wrapping_add(mover.hints.into());
+            let refuge = self.evacuees.and_then(|_| refuge(turn, self.node, &self.addresses, context));
+            let Some(elsewhere) = refuge else { return mover.not_before = now + policy.rest };
             node = elsewhere;
         }
         // Behind a load balancer, all nodes may give its address as theirs.
@@ -164,6 +162,16 @@ impl Moves {
     pub fn handle_closed(&mut self, id: ConnectionId) {
         self.movers.remove(&id);
     }
+}
+
+/// Another node than `here`. One that has lost a lead which the layout gives it may be dead or sick, so those come last.
+fn refuge(turn: u64, here: NodeId, addresses: &Addresses, Context { cells, .. }: &Context) -> Option<NodeId> {
+    let ousted = |cell| cells.layout().replicas(cell).first().filter(|&&it| cells.leader(cell) != Some(it));
+    let ousted = BTreeSet::from_iter(cells.layout().cell_ids().filter_map(ousted));
+    let (doubtful, sound): (Vec<_>, Vec<_>) =
+        addresses.keys().filter(|&&it| it != here).partition(|it| ousted.contains(it));
+    let choice = if sound.is_empty() { doubtful } else { sound };
+    choice.get((turn as usize).checked_rem(choice.len())?).copied()
 }
 
 /// A node that leads twice its share of the cells is sent half of their players. Their packets would fill its link long

@@ -234,10 +234,9 @@ fn known_bug_a_node_whose_one_cell_has_most_of_the_load_is_not_sent_most_of_the_
     assert!(hints <= 2 * 400 / 8, "one node draws them");
 }
 
-/// A known bug: `journal/bugs/shunned-players-are-sent-to-a-dead-node.md`.
+/// See journal/bugs/shunned-players-are-sent-to-a-dead-node.md.
 #[test]
-#[should_panic(expected = "some are only ever sent to the dead node")]
-fn known_bug_every_player_of_a_sick_machine_is_soon_sent_to_a_node_that_is_alive() {
+fn every_player_of_a_sick_machine_is_soon_sent_to_a_node_that_is_alive() {
     // Node 1 leads the players' cell. If node 2 has died, it leads that one's too. Nobody follows a hint here.
     let is_always_sent_to_node_2 = |has_died| {
         let (mut scene, nodes) = (Scene::new(Config::default(), 2, true, None), (0..8).map(NodeId));
