@@ -45,7 +45,6 @@ Each is in the [known issues](../docs/limits.md). Its test runs with all the oth
 | [one-search-reserves-all-it-has-read](bugs/one-search-reserves-all-it-has-read.md) | [`one-search-reserves-all-it-has-read.py`](../testing/open-bugs/cases/one-search-reserves-all-it-has-read.py) |
 | [piled-timers-starve-a-task](bugs/piled-timers-starve-a-task.md) | [`piled-timers-starve-a-task.py`](../testing/open-bugs/cases/piled-timers-starve-a-task.py) |
 | [writes-get-sound-disks-shunned](bugs/writes-get-sound-disks-shunned.md) | [`writes-get-sound-disks-shunned.py`](../testing/open-bugs/cases/writes-get-sound-disks-shunned.py) |
-| [any-new-leader-resends-all](bugs/any-new-leader-resends-all.md) | `known_bug_a_new_leader_of_a_cell_that_nobody_uses_costs_no_requests` |
 | [cut-zone-freezes-its-watchers](bugs/cut-zone-freezes-its-watchers.md) | [`cut-zone-freezes-its-watchers.py`](../testing/open-bugs/cases/cut-zone-freezes-its-watchers.py) |
 | [guess-makes-a-task-unavailable](bugs/guess-makes-a-task-unavailable.md) | [`guess-makes-a-task-unavailable.py`](../testing/open-bugs/cases/guess-makes-a-task-unavailable.py) |
 | [ticks-stay-in-a-resting-cell](bugs/ticks-stay-in-a-resting-cell.md) | [`ticks-stay-in-a-resting-cell.py`](../testing/open-bugs/cases/ticks-stay-in-a-resting-cell.py) |
@@ -99,6 +98,7 @@ Each is in the [known issues](../docs/limits.md). Its test runs with all the oth
 
 | bug | how it showed |
 |---|---|
+| [any-new-leader-resends-all](bugs/any-new-leader-resends-all.md) | Any cell's new leader had every waiting request sent again |
 | [shunned-players-are-sent-to-a-dead-node](bugs/shunned-players-are-sent-to-a-dead-node.md) | A shunned node kept sending some players to a dead one |
 | [quiet-node-thinks-it-is-overloaded](bugs/quiet-node-thinks-it-is-overloaded.md) | After a quiet time, a node refused part of a burst |
 | [query-misses-a-changed-object](bugs/query-misses-a-changed-object.md#a-raised-revision), in part | A query missed an object whose indexed field a function read in another way, under a raised revision |
@@ -548,6 +548,7 @@ write the change checks it. These verdicts come from reading the changes to test
 
 | commit | change | verdict |
 |---|---|---|
+| [any-new-leader-resends-all](bugs/any-new-leader-resends-all.md) | Two transcripts of the gateway wait 100 ms after their cell's last answer, before another cell's news has a request sent again. | **They demanded the bug,** and contradicted its test. A third shows the wait. Not yet checked by another. |
 | [720](720-a-cell-that-is-alive-is-waited-for.md) | `a_slow_notice_of_a_keep_does_not_leave_the_home_pointing_at_a_former_owner` waits until the newer notice has been sent and taken, and no longer only hopes for it. | After a change of timing, none of its four seeds caught the planted `believe-old-news`. **It is stricter, but still hangs on luck:** 8 seeds of 16 catch the bug, and 7 did before. One of its own now does. Not yet checked by another. |
 | [721](721-leads-on-hosts-that-steal-time.md) | In `host/src/checkup`, what is excused beside busy fellows is a wait for a core, and no longer a frozen process. Fellows that are "about as bad" as a node that loses all of its time lose 50%, and not 30%. | **The rule has changed,** and is stricter: both old cases are now shunned. Not yet checked by another. |
 | `45b61e5` | The client that never reads asks for one answer again and again, not for 200 different ones. | **The old test was wrong.** A session stops at 2 MiB of unacknowledged answers, and the kernel buffers that much, so the node had no backlog and could not know that the client was deaf. The new test has the same deadline and final condition, and also makes another player commit throughout. Neither tells the limit of 16 MiB from that of 10 s. |

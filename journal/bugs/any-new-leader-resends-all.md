@@ -1,6 +1,6 @@
 # any-new-leader-resends-all: any cell's new leader has every waiting request sent again
 
-**Open.** A model that had not written the code found it, on real processes of ac1c0aa7.
+A model that had not written the code found it, on real processes of ac1c0aa7.
 
 ## How it showed
 
@@ -10,10 +10,22 @@
 
 `Flight::resend_on_news` assumes that a request which is 20 ms old may have travelled to any cell. The copy is marked as urgent, so it also passes the test that spares a long queue its copies. By reading, `Watches::ask_again` does the same for watches.
 
-## A cure to try
+## Fix
 
-Leave it to the cell that has handed a request on, which knows where it went. Or send at most one copy for news in each timeout, and none behind a long queue. That has not been built.
+For news of the cell that it went to, a request is sent again at once, as before. For another cell's news, it is sent again only if all of these hold:
 
-## Its test
+- It has taken four times as long as answers usually do. So a slow cluster sends few, and they come no sooner than its timeouts.
+- Its cell has answered a younger one, or nothing for 100 ms. Otherwise it still stands in the queue.
+- It has no second copy yet. If the first has travelled, the second waits for the session in that one's cell, and a third would add nothing.
 
-`known_bug_a_new_leader_of_a_cell_that_nobody_uses_costs_no_requests`, in `crates/gateway/src/tests/moves.rs`, counts the copies.
+A resume is still sent again at any news, since its session's home keeps no copy. A watch's ask gets one such copy, and none if it was refused.
+
+The cell that hands a request on could send it again itself, but would have to keep every visitor's task. That was not tried.
+
+## What it cost
+
+In a nearly idle cluster, a task that was with a lost leader is sent again after up to 100 ms, and not 20. One that is forwarded twice to a lost leader, since its session has just moved there, waits for its next timeout.
+
+## Tests
+
+`a_new_leader_of_a_cell_that_nobody_uses_costs_no_requests` was the bug's expected failure. `a_request_that_may_have_travelled_is_sent_again_only_once_however_many_cells_get_new_leaders` is beside it, in `crates/gateway/src/tests/moves.rs`.

@@ -60,7 +60,12 @@ impl Context {
     /// the overload that causes them.
     pub fn resend_after(&self) -> Duration {
         let least = self.config.resend_after;
-        (4 * self.limiter.latency()).clamp(least, 6 * least)
+        self.overdue_after().clamp(least, 6 * least)
+    }
+
+    /// Few requests take so long, unless something has befallen them.
+    pub fn overdue_after(&self) -> Duration {
+        (4 * self.limiter.latency()).max(crate::flight::TRAVEL_TIME)
     }
 
     #[inline]

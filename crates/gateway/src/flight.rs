@@ -11,7 +11,7 @@ use unzoned_wire::request::Seq;
 use unzoned_wire::{CellId, Time};
 
 /// A request this old may have travelled to any cell, so any change of leader may have dropped it.
-const TRAVEL_TIME: Duration = Duration::from_millis(20);
+pub(crate) const TRAVEL_TIME: Duration = Duration::from_millis(20);
 
 /// A task that its draw has bound is sent again for as long as it waits. Beyond this many copies, those that tell nothing are forgotten.
 const MANY_COPIES: usize = 32;
@@ -25,8 +25,12 @@ pub(crate) struct Flight {
     pub timeouts: u32,
     /// The next copy is due for a known reason, not for silence.
     pub is_hurried: bool,
+    /// Another cell has a new leader, so a copy is due then, unless the request gets on first.
+    pub suspect_at: Option<Time>,
     /// `None` once it has been timed, or delayed by something other than load.
     timed_from: Option<Time>,
+    /// How many of the copies may still have the next task.
+    live_copies: u8,
     copies: SmallVec<[Sent; 1]>,
 }
 
@@ -60,7 +64,9 @@ impl Flight {
             resend_at: now,
             timeouts: 0,
             is_hurried: true,
+            suspect_at: None,
             timed_from: Some(now),
+            live_copies: 0,
             copies,
         }
     }
@@ -81,7 +87,8 @@ impl Flight {
     pub fn sent(&mut self, now: Time, ticket: u32, cell: CellId, tasks: Range<Seq>, resend_after: Duration) {
         self.push(now, ticket, cell, tasks, false);
         self.resend_at = now + resend_after * (1 << self.timeouts.min(2));
-        self.is_hurried = false;
+        (self.is_hurried, self.suspect_at) = (false, None);
+        self.live_copies = self.live_copies.saturating_add(1);
     }
 
     /// Only while all goes well.
@@ -116,20 +123,21 @@ impl Flight {
         (self.resend_at, self.is_hurried, self.timed_from) = (at, true, None);
     }
 
-    /// When to send again, now that these cells have new leaders. A copy that is too young to have travelled far
-    /// gets a little longer, but not a whole timeout: the cells of one node are elected moments apart.
-    pub fn resend_on_news(&self, now: Time, cells: &[CellId], travels: bool) -> Option<Time> {
-        let last = self.last()?;
-        if cells.contains(&last.cell) {
-            return Some(now);
-        }
-        travels.then(|| (last.at + TRAVEL_TIME).max(now).min(self.resend_at))
+    /// The cell that it went to has a new leader, and no copy.
+    pub fn note_dropped(&mut self) {
+        self.live_copies = 0;
+    }
+
+    /// If a task has travelled, a second copy waits for its session where the first has left.
+    pub fn has_spare_copy(&self) -> bool {
+        self.live_copies > 1
     }
 
     /// A task finished. For the first, returns how long it took.
     pub fn progressed(&mut self, now: Time, resend_after: Duration) -> Option<Duration> {
         let latency = self.timed_from.take().map(|from| now - from);
-        (self.progressed_at, self.timeouts) = (now, 0);
+        (self.progressed_at, self.timeouts, self.suspect_at) = (now, 0, None);
+        self.live_copies = 1;
         if !self.is_hurried {
             self.resend_at = now + resend_after;
         }

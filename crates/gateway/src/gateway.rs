@@ -401,7 +401,7 @@ impl Gateway {
         if !self.new_terms.is_empty() {
             let cells = std::mem::take(&mut self.new_terms);
             cells.iter().for_each(|&cell| self.feeds.restart(cell));
-            self.watches.ask_again(now.time);
+            self.watches.ask_again(now.time, &cells);
             self.live.handle_new_terms(now.time, &cells);
             for id in self.schedule.flying() {
                 self.with(now, id, |connection, context| {

@@ -254,10 +254,9 @@ fn every_player_of_a_sick_machine_is_soon_sent_to_a_node_that_is_alive() {
     assert!(!is_always_sent_to_node_2(true), "some are only ever sent to the dead node");
 }
 
-/// A known bug: `journal/bugs/any-new-leader-resends-all.md`.
+/// See journal/bugs/any-new-leader-resends-all.md.
 #[test]
-#[should_panic(expected = "every waiting request is sent again")]
-fn known_bug_a_new_leader_of_a_cell_that_nobody_uses_costs_no_requests() {
+fn a_new_leader_of_a_cell_that_nobody_uses_costs_no_requests() {
     let copies = |has_new_leader| {
         let mut scene = Scene::new(Config::default(), 100, true, None);
         scene.play(&[0], 1000);
@@ -273,5 +272,19 @@ fn known_bug_a_new_leader_of_a_cell_that_nobody_uses_costs_no_requests() {
         scene.gateway.take_requests(at_ms(1050)).len()
     };
     assert_eq!(copies(false), 0, "they have timed out");
-    assert!(copies(true) < 100, "every waiting request is sent again");
+    assert_eq!(copies(true), 0, "waiting requests are sent again");
+}
+
+#[test]
+fn a_request_that_may_have_travelled_is_sent_again_only_once_however_many_cells_get_new_leaders() {
+    let mut scene = Scene::new(Config::default(), 1, true, None);
+    scene.play(&[0], 1000);
+    scene.gateway.handle_message(at_ms(1200), ConnectionId(0), task(scene.seq + 1, scene.seq));
+    assert_eq!(scene.gateway.take_requests(at_ms(1200)).len(), 1);
+    let copies = [2, 3, 4].map(|term| {
+        let now = at_ms(1200 + 30 * term);
+        scene.gateway.handle_news(now, LeaderNews { cell: CellId(2), leader: NodeId(1), term });
+        scene.gateway.take_requests(now).len()
+    });
+    assert_eq!(copies, [1, 0, 0]);
 }

@@ -383,14 +383,21 @@ transcripts! {
         task 1              => c0 #2 [1]
         news 1 1            =>
         news 0 1            => c0 #3 [1]
-        wait 20, news 0 1   =>
+        wait 100, news 0 1  =>
         news 2 1, news 1 2  => c0 #4 [1]"
 
     check_open news_that_follows_hard_on_a_resend_is_not_lost "
+        wait 100    =>
         task 1      => c0 #2 [1]
         news 1 1    =>
         wait 19     =>
         wait 1      => c0 #3 [1]"
+
+    check_open news_of_another_cell_resends_nothing_that_may_still_stand_in_its_own_cells_queue "
+        task 1      => c0 #2 [1]
+        news 1 1    =>
+        wait 80     =>
+        wait 20     => c0 #3 [1]"
 
     check_open tasks_for_a_silent_cell_are_busy_at_once_until_it_is_heard_again "
         task 1              => c0 #2 [1]
