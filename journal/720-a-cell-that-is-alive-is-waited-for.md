@@ -26,6 +26,17 @@ So the start cannot be made quick on such a host. It must happen on another.
 
 All of them change only when somebody stands or gives up. No vote, roll or muster depends on them.
 
+## On real processes
+
+Five nodes and 600 players, on a busy machine, one run each.
+
+| fault, for 2.5 s | before | now |
+|---|---|---|
+| A handler blocks | 110 tasks were `unavailable` in the first round | None in three rounds. The longest wait was 2.7 s, and about 120 tasks a round got `busy` |
+| A leader's thread gets no core | It kept its lead in 4 rounds of 12, on 0.4 | It was replaced in all ten rounds, with no wait over 0.9 s |
+
+Stopping a whole process for most of the time brought no slow election here, before or after. So that case rests on the simulator.
+
 ## What was not chosen
 
 - **A longer silence for all.** A dead cell would hold up sessions for as long. The word of a majority carries its age, so one that dies during an election is still given up 1.5 s later.

@@ -21,6 +21,18 @@ On 150 servers the hosts stole 10 to 75% of the time. A commit took 45 ms where 
 
 An echo now brings its sender's fitness. While its cells are in use, a node probes one of its twelve every 250 ms. That is eight packets a second, and at most twelve more links, in a cluster of any size.
 
+## On real processes
+
+Seven nodes on six cores, with leaders that were 60 to 95% busy. One was stopped for about 300 ms of every 330, for 20 s. One run each, side by side.
+
+| | before | now |
+|---|---|---|
+| It was shunned | never | after 1.3 s, for 62 s |
+| It was handed its lead | after 17 s, while it was still starved, and again 4 s later | not in the 75 s that followed |
+| New leaders | 3 | 1 |
+
+No task was `unavailable`, and no sound node was shunned, in either. Commits did not differ, since all nodes shared their cores.
+
 ## What was not chosen
 
 - **The median from the planner.** Every report would change all the time, and so would the map.

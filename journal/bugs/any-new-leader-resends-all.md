@@ -28,4 +28,8 @@ In a nearly idle cluster, a task that was with a lost leader is sent again after
 
 ## Tests
 
+The case that showed it now has 144,552 requests for as many tasks, with six new leaders.
+
+At first `a_settled_world_of_400_cells_keeps_up_when_one_becomes_slow` failed with this fix, though no leader changes in it. Of six seeds it failed three with the fix, and one without. It has passed since another change has kept anchors from slow cells, and was not changed.
+
 `a_new_leader_of_a_cell_that_nobody_uses_costs_no_requests` was the bug's expected failure. `a_request_that_may_have_travelled_is_sent_again_only_once_however_many_cells_get_new_leaders` is beside it, in `crates/gateway/src/tests/moves.rs`.
