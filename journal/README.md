@@ -248,6 +248,7 @@ AI models did all of this work, the reviews and the attempts to break a fix incl
 - [411](411-spreading-in-time.md) Spreading in time, with no flag
 - [510](510-spreading-at-the-logins.md) Spreading at the logins
 - [511](511-what-a-long-round-trip-adds.md) What a long round trip adds: lent sectors, and one write that stopped every bid
+- [730](730-two-busy-anchors.md) A task that writes two busy anchors: why some wait must stay, and a follower that relays the loan
 - [420](420-a-slow-cell-drowns-in-repeats.md) A slow cell drowns in repeats; storms, bursts and surges traced
 - [324](324-slow-and-full-cells.md) Scenarios of slow and full cells
 - [325](325-tests-that-hang-on-luck.md) Which scenarios hang on their seeds' luck
