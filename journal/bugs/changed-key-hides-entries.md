@@ -55,6 +55,15 @@ A lookup or a range now compiles only for a key whose order and encoding are der
 The expected failure, a range under an order that has moved one key, no longer compiles. `crates/api/tests/ui/map_keys.rs` pins that error and the others, and its lookups compiled before.
 What can still be written with such a key is a page, and `a_map_of_format_8_is_refused_under_an_order_that_has_moved_only_one_real_key` shows that it is refused.
 
+## An integer that becomes a reference
+
+A model that had not written that fix changed a sorted map's key from `u64` to a `Ref`. Both are stored alike, but a reference sorts as text. With the keys 77 and 10,000 to 12,000, a lookup of 77 gave `None`. An integer's samples are 1, 2 and -1, and 1 and 2 sort alike as text.
+
+To add 9 and 10 to the samples was not built. Stored roots would have lacked them until their next change. And a build that also lacks one of a root's variants would have looked like a rename, so a sound map would not have opened.
+
+Instead, a build that brings new samples takes the stored ones that differ only in a 1 and a 2, and asks where a 10 would go. If that is between them, and the root has no such sample, it is `wrong_type`. Nothing that is stored changes, so that covers the roots of 0.4, and builds can run side by side. It is done once for each thread and root's samples.
+`a_reference_does_not_sort_as_the_integer_that_it_replaces`, in `key_type.rs`, failed before.
+
 ## What samples cannot show
 
 - A map that was filled under a written order has no note of that. If the derived order that replaces it differs for a few real keys only, those can be missed. The upgrade step is to page through once, which finds them.

@@ -25,6 +25,12 @@ Builds of two revisions run side by side in a rollout, which takes two more rule
 
 It costs those games their queries of that index, from the start of such a rollout to the end of the sweep. `check-release` lists the step. An index that 0.4 filled counts as revision 0.
 
+## A lower revision without a function
+
+A model that had not written that fix found that the note was lowered only by a build that had a function for the field too. But the usual lower revision has none yet. After a rollback, or beside such a node, a query of the higher one gave 53 of 84 objects, with no error.
+
+Now any lower revision lowers a note that is there. That costs one write of the catalog. `a_lower_revision_that_has_no_function_for_the_field_leaves_the_index_to_be_swept_again` failed before. The earlier tests had missed it, since both of their builds have a function.
+
 ## What is left
 
 A wrong `since` is still taken at its word. So is a raised revision that changes a field in a way that no derive sees: by a written `Deserialize`, or by giving its name to another field.

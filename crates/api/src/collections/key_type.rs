@@ -126,6 +126,7 @@ impl KeyType {
         let fit = Fit { more_samples: None, is_whole };
         match self.merge(&known, own) {
             Some(all) if all.len() == known.len() => Ok(fit),
+            Some(_) if self.sorts_integers_as_text(&known) => Err(OTHER_ORDER),
             // An older build only lacks some, and a newer one only has more. To do both looks like a rename.
             // But it may well combine what both have in other ways.
             Some(all) if known.len() < stored.len() => {
@@ -137,6 +138,21 @@ impl KeyType {
             Some(all) => Ok(Fit { more_samples: Some(join(&all)), ..fit }),
             None => Ok(Fit { is_whole: false, ..fit }),
         }
+    }
+
+    /// Whether a reference has taken the place of an integer. It is stored alike, and agrees on the samples 1 and 2, but puts 10
+    /// between them. Its own samples have that 10. Integers cannot get it now, since a build that also lacks a variant would look renamed.
+    fn sorts_integers_as_text(&self, known: &[Vec<u8>]) -> bool {
+        let all: HashSet<_> = known.iter().collect();
+        let order = |one: &[u8], other: &[u8]| panics::attempt(|| (self.compare)(one, other));
+        // MessagePack has a small number as that byte.
+        let is_text_at = |two: &[u8], at: usize| {
+            let [one, ten] = [1, 10].map(|it| [&two[..at], &[it], &two[at + 1..]].concat());
+            all.contains(&one)
+                && !all.contains(&ten)
+                && order(&one, &ten).is_some_and(|it| it.is_ne() && Some(it) == order(&ten, two))
+        };
+        known.iter().any(|key| (0..key.len()).any(|at| key[at] == 2 && is_text_at(key, at)))
     }
 
     /// `None` if the type has no order for them. The game's code may fail at a key that the game would never make.
@@ -218,4 +234,37 @@ fn split(stored: &[u8]) -> Option<Vec<&[u8]>> {
         samples.push(&before[..before.len() - rest.len()]);
     }
     Some(samples)
+}
+
+#[cfg(test)]
+mod tests {
+    use std::cmp::Reverse;
+
+    use super::*;
+    use crate::{Object, Ref};
+
+    #[derive(Clone, Serialize, Deserialize)]
+    struct Pet;
+
+    impl Object for Pet {
+        const KIND: &'static str = "pet";
+    }
+
+    fn samples_of<K: Sortable>() -> Bytes {
+        KeyType::sorted::<K>().judge(&[]).unwrap().more_samples.unwrap()
+    }
+
+    fn refusal<Old: Sortable, New: Sortable>() -> Option<&'static str> {
+        KeyType::sorted::<New>().judge(&samples_of::<Old>()).err()
+    }
+
+    #[test]
+    fn a_reference_does_not_sort_as_the_integer_that_it_replaces() {
+        // What 0.4 stored.
+        assert_eq!(samples_of::<u64>(), [LONG_LIST, 0, 0, 0, 2, 1, 2][..]);
+        assert_eq!(refusal::<u64, Ref<Pet>>(), Some(OTHER_ORDER));
+        assert_eq!(refusal::<Ref<Pet>, u64>(), Some(OTHER_ORDER));
+        assert_eq!(refusal::<(Ref<Pet>, Reverse<u32>), (Ref<Pet>, Reverse<Ref<Pet>>)>(), Some(OTHER_ORDER));
+        assert_eq!(refusal::<(Ref<Pet>, Reverse<u8>), (Option<Ref<Pet>>, Reverse<i64>)>(), None);
+    }
 }

@@ -122,9 +122,10 @@ impl Kept {
     }
 
     /// This build lists objects. A higher revision that has filled the index might read those in another way.
-    pub fn note_revision(&self, tx: &Tx<'_>, index: &Index) -> Result<()> {
-        let revision = index.revision(tx);
-        if revision.is_some() && revision < self.revision {
+    /// That holds also if this one has no function for the field yet.
+    pub fn note_revision(&self, tx: &Tx<'_>) -> Result<()> {
+        let revision = Some(tx.handlers.stamp.revision);
+        if revision < self.revision {
             self.update(tx, |it| it.revision = revision)?;
         }
         Ok(())

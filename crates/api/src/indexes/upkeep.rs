@@ -98,7 +98,7 @@ pub(super) fn apply(tx: &Tx<'_>, all: &[Edits<'_, '_>]) -> Result<()> {
     KeySet::prefetch(tx, keys)?;
     for edits in all {
         let is_whole = || edits.kept.check_whole(tx, edits.index).is_ok();
-        edits.kept.note_revision(tx, edits.index)?;
+        edits.kept.note_revision(tx)?;
         for key in &edits.removed {
             if !edits.keys.remove(key)? && is_whole() {
                 return Err(edits.kept.damage());

@@ -443,6 +443,26 @@ fn an_index_of_a_converted_field_is_whole_again_after_a_sweep_unless_a_lower_rev
 }
 
 #[test]
+fn a_lower_revision_that_has_no_function_for_the_field_leaves_the_index_to_be_swept_again() {
+    #[derive(Object, Serialize, Deserialize, Clone)]
+    #[index(by_age = age)]
+    struct Pet {
+        age: u8,
+    }
+    let new = || Game::new().revision(1).indexes::<second::Pet>();
+    let world = World::new(new());
+    assert_eq!(pets_of_twenty(&world), Ok(0));
+    world.deploy(Game::new().indexes::<Pet>());
+    world.run(|tx| tx.create(Ref::named("a"), Pet { age: 40 })).unwrap();
+    assert_eq!(world.run(|tx| Ok(Pet::by_age().prefix(40).first(tx)?.is_some())), Ok(true));
+    world.deploy(new());
+    assert_eq!(pets_of_twenty(&world), Err("unindexed".into()));
+    world.drop_index("pet.by_age");
+    world.sweep("pet.by_age").unwrap();
+    assert_eq!(pets_of_twenty(&world), Ok(1));
+}
+
+#[test]
 fn after_a_rollback_an_index_answers_unless_the_higher_revision_has_stored_another_value_for_its_field() {
     for (age, found) in [(10, Ok(0)), (30, Err("unindexed".into()))] {
         let (world, pet) = (World::new(Game::new().indexes::<first::Pet>()), Ref::<second::Pet>::named("a"));
