@@ -28,4 +28,15 @@ This was not timed. A reply with no wide number in a copied part takes the same 
 | some that the type ignores, as an old client does with a new field | One more |
 | some that the type reads and does not write | One more for each that does not come back, since an error ends a decoding. A list of 1,000 is decoded 1,000 times. To serialize the field ends that |
 
-An untagged enum is refused if a number does not come back and any variant that it tries would round it, even one that it then drops.
+## Whose complaint counts
+
+At first any float's complaint counted. But an untagged enum tries variants that it drops, and under the bytes it goes on to some that it would never have reached. That [refused sound replies](bugs/csharp-rounds-a-widened-float.md#a-sound-reply-was-refused).
+
+To take only the first complaint would still blame a dropped variant. To demand that the decoding fails would miss a flattened `Option`, and blame a float behind the chosen `u64`.
+
+So the errors of a decoding without the bytes are noted too, which is one decoding more. Types that refuse the real number there are set aside. The first other complaint counts if it is a float's, and one of these holds:
+
+- As many errors came before it as the plain decoding has in all. A variant is dropped only by an error, so this one was not.
+- The decoding fails, so the result needs the number, and all that would have taken it are floats that round it.
+
+Otherwise the reply is read, and [may be rounded](bugs/csharp-rounds-a-widened-float.md#what-is-left).

@@ -61,6 +61,7 @@ Each is in the [known issues](../docs/limits.md). Its test runs with all the oth
 | [silently-old-majority](bugs/silently-old-majority.md) | `known_bug_disks_that_go_back_with_every_witness_are_not_served` |
 | [recover-keeps-another-outcome](bugs/recover-keeps-another-outcome.md) | `known_bug_a_task_that_remains_after_recover_has_the_outcome_that_its_player_was_told` |
 | [cast-cuts-a-number](bugs/cast-cuts-a-number.md) | `known_bug_a_task_whose_cast_overflows_is_rejected` |
+| [csharp-rounds-a-widened-float](bugs/csharp-rounds-a-widened-float.md#what-is-left) | `known_bug_a_hidden_float_rounds_no_number_in_a_list_of_untagged_enums` |
 | [kit-lacks-two-limits](bugs/kit-lacks-two-limits.md#what-is-left) | `known_bug_an_account_has_its_quota_of_timers` |
 | [query-misses-a-changed-object](bugs/query-misses-a-changed-object.md) | `known_bug_a_query_does_not_miss_an_object_whose_indexed_field_an_upgrade_changes_despite_since` |
 | [slow-disk-is-not-shunned](bugs/slow-disk-is-not-shunned.md#what-is-left) | `known_bug_a_leader_whose_syncs_are_far_slower_hands_over_though_its_followers_are_always_writing_too` |
@@ -101,6 +102,9 @@ Each is in the [known issues](../docs/limits.md). Its test runs with all the oth
 | [any-new-leader-resends-all](bugs/any-new-leader-resends-all.md) | Any cell's new leader had every waiting request sent again |
 | [shunned-players-are-sent-to-a-dead-node](bugs/shunned-players-are-sent-to-a-dead-node.md) | A shunned node kept sending some players to a dead one |
 | [quiet-node-thinks-it-is-overloaded](bugs/quiet-node-thinks-it-is-overloaded.md) | After a quiet time, a node refused part of a burst |
+| [revisions, side-by-side](bugs/query-misses-a-changed-object.md#a-lower-revision-without-a-function) | A query missed objects that a lower revision without a function had listed |
+| [text-key-becomes-a-reference](bugs/changed-key-hides-entries.md#an-integer-that-becomes-a-reference) | A sorted map's lookup missed, after its key had changed from an integer to a reference |
+| [exact-number-is-refused](bugs/csharp-rounds-a-widened-float.md#a-sound-reply-was-refused) | The Rust client gave `BadReply` for a number that an untagged enum had read exactly |
 | [query-misses-a-changed-object](bugs/query-misses-a-changed-object.md#a-raised-revision), in part | A query missed an object whose indexed field a function read in another way, under a raised revision |
 | [changed-key-hides-entries](bugs/changed-key-hides-entries.md#the-compiler-proves-the-order) | A range missed a key that a written `Ord` had moved into it |
 | [erasure-misses-format-7](bugs/erasure-misses-format-7.md) | An erasure ended, and the reply to a read that 0.2 had stored still held the account's events |
@@ -551,6 +555,7 @@ write the change checks it. These verdicts come from reading the changes to test
 | [any-new-leader-resends-all](bugs/any-new-leader-resends-all.md) | Two transcripts of the gateway wait 100 ms after their cell's last answer, before another cell's news has a request sent again. | **They demanded the bug,** and contradicted its test. A third shows the wait. Not yet checked by another. |
 | [720](720-a-cell-that-is-alive-is-waited-for.md) | `a_slow_notice_of_a_keep_does_not_leave_the_home_pointing_at_a_former_owner` waits until the newer notice has been sent and taken, and no longer only hopes for it. | After a change of timing, none of its four seeds caught the planted `believe-old-news`. **It is stricter, but still hangs on luck:** 8 seeds of 16 catch the bug, and 7 did before. One of its own now does. Not yet checked by another. |
 | [721](721-leads-on-hosts-that-steal-time.md) | In `host/src/checkup`, what is excused beside busy fellows is a wait for a core, and no longer a frozen process. Fellows that are "about as bad" as a node that loses all of its time lose 50%, and not 30%. | **The rule has changed,** and is stricter: both old cases are now shunned. Not yet checked by another. |
+| `feb0eb12` | `a_sorted_map_refuses_an_order_that_has_moved_only_one_real_key` and the expected failure for a range under such an order are removed. | **They are obsolete by design,** since a lookup or a range with a written order no longer compiles. A compile test, `ui/map_keys.rs`, and a paging test replace them. An AI model that had not written the change found that by reading. |
 | `45b61e5` | The client that never reads asks for one answer again and again, not for 200 different ones. | **The old test was wrong.** A session stops at 2 MiB of unacknowledged answers, and the kernel buffers that much, so the node had no backlog and could not know that the client was deaf. The new test has the same deadline and final condition, and also makes another player commit throughout. Neither tells the limit of 16 MiB from that of 10 s. |
 | `85e5892` | The simulator's jitter is drawn from a range that is 500 µs longer. | **The simulator was wrong:** in fair weather the range was empty. No check changed, and the weather is no milder. |
 | `2d4a58f` | A node that lost its data counts as sound only once its seat has been filled. | **The simulator was wrong:** it could wipe a second replica of a cell before the first was replaced, which is more than a minority. Its check of `next` became stricter in the same commit. |

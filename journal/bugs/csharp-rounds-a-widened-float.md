@@ -44,6 +44,16 @@ A type that takes the exact number and rounds it in its own code, with `as` or b
 
 Over JSON, 7.038531e-26 is refused there, where serde's cast gave the next `f32`. It is [the one](one-f32-is-refused-over-json.md) whose digits round twice.
 
+## A sound reply was refused
+
+A model that had not written that fix had a node return `{gold: 20000001, best: 20000001}`. A client that ignored `best`, and read `gold` into an untagged enum of a `u64` and an `f32`, got `BadReply`. 0.4 had read it. The bytes made the `u64` fail, and the complaint of the next variant was taken for proof. So was that of a variant which is tried and dropped.
+
+Now a complaint counts only if it surely comes from the variant that was chosen: [745](../745-numbers-that-do-not-come-back.md#whose-complaint-counts). `a_float_in_a_variant_that_is_not_chosen_refuses_no_number` failed before, and `a_hidden_float_rounds_no_number_in_a_variant_that_is_chosen` holds the other side.
+
+## What is left
+
+Where that cannot be told, the number is rounded as in 0.4. It takes a float that is not serialized, in an untagged enum or a flattened `Option`, and a variant that is dropped later in the same reply. `known_bug_a_hidden_float_rounds_no_number_in_a_list_of_untagged_enums` shows it.
+
 ## Tests
 
 "a number that its float cannot hold is of the wrong type" failed without the fix. The case that first showed it now passes.

@@ -287,6 +287,51 @@ mod tests {
         assert_refused::<Hidden<Prize<(u64, f32)>>>(amount(Prize::Gold { amount: (u64::MAX, 16_777_217) }));
     }
 
+    #[derive(Debug, PartialEq, Serialize, Deserialize)]
+    #[serde(untagged)]
+    enum Either<A, B> {
+        One(A),
+        Other(B),
+    }
+
+    #[test]
+    fn a_float_in_a_variant_that_is_not_chosen_refuses_no_number() {
+        use Either::{One, Other};
+        fn check<T: DeserializeOwned + Serialize + PartialEq + std::fmt::Debug>(sent: impl Serialize, it: T) {
+            // The type ignores `best`, so its numbers do not come back.
+            let sent = BTreeMap::from([("amount", &sent), ("best", &sent)]);
+            assert_eq!(read(&sent), Ok(Hidden { amount: it }));
+        }
+        let (gold, more) = (20_000_001_u64, (1_u64 << 60) + 1);
+        check::<Either<u64, f32>>(gold, One(gold));
+        check::<Either<u64, f64>>(more, One(more));
+        check::<Vec<Either<u64, f32>>>((gold, 0.5), vec![One(gold), Other(0.5)]);
+        check::<Either<(f32, bool), (u64, u64)>>((gold, gold), Other((gold, gold)));
+        check::<Either<(f32, u8), (u64, u64)>>((gold, gold), Other((gold, gold)));
+        check::<Either<(Either<u64, f32>, bool), (u64, u8)>>((gold, 1), Other((gold, 1)));
+        let unread = BTreeMap::from([("amount", 5), ("best", gold)]);
+        #[derive(Debug, PartialEq, Serialize, Deserialize)]
+        struct Record {
+            best: f32,
+            more: u8,
+        }
+        assert_eq!(read(&unread), Ok(Either::<Record, _>::Other(Hidden { amount: 5 })));
+    }
+
+    #[test]
+    fn a_hidden_float_rounds_no_number_in_a_variant_that_is_chosen() {
+        assert_refused::<Hidden<Either<f32, u64>>>(amount(20_000_001));
+        assert_refused::<Hidden<Either<u8, f32>>>(amount(20_000_001));
+        assert_refused::<Hidden<Vec<Loose<f32>>>>(amount([1, 20_000_001, 2]));
+    }
+
+    /// A known bug: `journal/bugs/csharp-rounds-a-widened-float.md`.
+    #[test]
+    #[should_panic(expected = "it was rounded")]
+    fn known_bug_a_hidden_float_rounds_no_number_in_a_list_of_untagged_enums() {
+        assert_refused::<Hidden<Vec<Either<f32, String>>>>(amount((20_000_001, "all")));
+    }
+
     #[test]
     fn all_that_fits_a_copied_part_is_read_though_it_is_never_serialized() {
         let all = (1.0_f64 / 3.0, 1.0_f32 / 3.0, u64::MAX, u64::MAX as f64, 16_777_217, 16_777_216.0_f32);

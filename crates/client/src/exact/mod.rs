@@ -14,6 +14,7 @@ use serde::Serialize;
 use serde::de::{DeserializeOwned, Error as _};
 
 use self::copied::StandIn;
+use self::probe::Trial;
 use self::reading::Exact;
 use self::written::{Exactly, Written};
 
@@ -85,15 +86,12 @@ fn rounded_in_sight<R: DeserializeOwned + Serialize>(
 
 /// Numbers that the type ignores take one decoding together. If it reads any, each takes one, since an error ends a decoding.
 fn rounded_unseen<R: DeserializeOwned>(missing: &[Placed], bytes: &[u8]) -> Option<Rounded> {
-    let wanted_for =
-        |numbers| probe::wanted_during(|| _ = read_replacing::<R>(numbers, |_| StandIn::Probe, bytes));
-    if missing.is_empty() || wanted_for(missing).is_empty() {
+    let probing = |numbers| Trial::of(|| read_replacing::<R>(numbers, |_| StandIn::Probe, bytes));
+    if missing.is_empty() || !probing(missing).has_met_a_probe() {
         return None;
     }
-    missing.chunks(1).find_map(|one| {
-        let (number, wanted) = (one[0].1, wanted_for(one));
-        number.roundings().find(|(_, float)| wanted.iter().any(|it| it == float)).map(|(_, it)| (number, it))
-    })
+    let plain = probing(&[]);
+    missing.chunks(1).find_map(|one| Some((one[0].1, probing(one).rounder(one[0].1, &plain)?)))
 }
 
 /// As it was sent.
