@@ -61,6 +61,22 @@ On five real nodes of an unoptimized build, two were killed for 24 s. Meanwhile 
 295 of the wins committed only once the nodes were back. The limit on overdue tasks was 256 in all these runs.
 With 64, the real nodes had 547 wins in 5,239 commits, which is 10.4%, and paid 547. 228 players waited, and 4,520 tasks were `unavailable` before they ran.
 
+### Three soaks by a tester
+
+An AI model that had not written the change ran five real nodes, and killed, paused, stopped or cut off one or two at a time. Its players sent a task with a chance of 30%, gave tasks up, and dropped their connections.
+They used the bare protocol and the Rust client, and in the last two runs the TypeScript client too. In the third, `track-accounts` ran meanwhile.
+
+| run | commits | won |
+|---|--:|--:|
+| 1 | 69,282 | 29.8% |
+| 2 | 60,510 | 29.8% |
+| 3 | 116,013 | 30.1% |
+
+In each, the game's own ledgers matched what the players had been told, the prizes matched the wins, no task ran twice or after `busy`, and no player was left hanging.
+But `stuck` still listed 3, 23 and 2 bound tasks that had finished. By reading, such an entry lapses a minute after its last try.
+
+Aimed attacks did find bugs: [an id could cancel a bound task](bugs/id-cancels-a-bound-task.md), and a task was bound needlessly for [its id](bugs/id-binds-a-careful-task.md) or [a full lender](bugs/full-lender-binds-a-careful-task.md).
+
 ## What it costs
 
 - **A task that draws nothing** writes and sends nothing more. It passes a few more branches: whether its session has a bound task, whether any name is over its limit, and whether it has drawn.
@@ -81,6 +97,8 @@ No load was measured in which most tasks are bound.
 ## What is left
 
 - A player who sees a task wait knows something of its draw, and can change what it will read from another session. No runtime can prevent that while a draw decides what is fetched. A scheduled draw has the same limit.
+- An operator's bound task does not [claim its id](bugs/id-cancels-a-bound-task.md).
+- `stuck` may list a bound task for a minute after it has finished.
 - A rejection is final for a bound task too. So an outcome is rarer if only it meets a quota, or `outdated` during a rollout, as it is if the game rejects it.
 - A batch repeats a request from its first task. If an earlier task of it then lacks an object, a later one's draw is thrown away unbound. It keeps its dice, but may be refused.
 - A session from before the game had hooks is deleted at once by `end_sessions`, with its bound task.

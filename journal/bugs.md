@@ -36,6 +36,7 @@ Each is in the [known issues](../docs/limits.md). Its test runs with all the oth
 | [power-cut-with-etcd](bugs/power-cut-with-etcd.md) | [`power-cut-with-etcd.py`](../testing/open-bugs/cases/power-cut-with-etcd.py) |
 | [dead-cell-stops-others-calls](bugs/dead-cell-stops-others-calls.md#what-is-left) | `known_bug_a_call_is_tried_again_though_a_cell_dies_that_has_borrowed_it_with_others_for_an_operator` |
 | [snapshot-run-mints-other-names](bugs/snapshot-run-mints-other-names.md#what-is-left) | `known_bug_a_task_that_is_refused_after_an_attempt_gets_the_same_minted_names_when_it_is_sent_again` |
+| [id-binds-a-careful-task](bugs/id-binds-a-careful-task.md#what-is-left) | `known_bug_a_task_with_an_id_that_needs_nothing_after_its_draw_is_not_bound_where_accounts_are_tracked` |
 | [players-crowd-an-heir](bugs/players-crowd-an-heir.md#what-is-left) | `known_bug_a_node_whose_one_cell_has_most_of_the_load_is_not_sent_most_of_the_players` |
 | [some-sick-nodes-are-not-shunned](bugs/some-sick-nodes-are-not-shunned.md) | `known_bug_a_node_that_dies_whenever_it_leads_is_soon_left_without_a_lead`, `known_bug_a_node_whose_link_is_still_broken_is_not_tried_again_at_the_players_cost`, `known_bug_a_leader_whose_processor_is_evenly_slow_hands_over` |
 | [waiting-tasks-swell-a-leader](bugs/waiting-tasks-swell-a-leader.md), memory-cap-kills-each-heir | [`waiting-tasks-swell-a-leader.py`](../testing/open-bugs/cases/waiting-tasks-swell-a-leader.py) |
@@ -160,6 +161,9 @@ Each is in the [known issues](../docs/limits.md). Its test runs with all the oth
 | [duplicate-uses-up-a-purchase, duplicate-uses-up-a-timer](bugs/duplicate-uses-up-a-purchase.md) | A paid purchase, a timer or a hook that broke a unique index was deleted |
 | [timers-unsettle-a-sound-task](bugs/timers-unsettle-a-sound-task.md) | A sound task was rejected for good while many timers were due |
 | [unavailable-rolls-again](bugs/unavailable-rolls-again.md) | Under overload a chance of 10% was 7.5%, and players could give up the rolls that waited |
+| [id-cancels-a-bound-task](bugs/id-cancels-a-bound-task.md) | A player gave up a bound task by using its id in a second session |
+| [id-binds-a-careful-task](bugs/id-binds-a-careful-task.md) | A task was bound, and its session hung, because its id's cell was down. A part is still open |
+| [full-lender-binds-a-careful-task](bugs/full-lender-binds-a-careful-task.md) | A task that drew and grew a full cell's object hung until there was room |
 | [swapped-folder-accepts-the-loss](bugs/swapped-folder-accepts-the-loss.md) | A waiting node served an old state when its folder was swapped |
 | [full-disk-start-deletes-the-only-copy](bugs/full-disk-start-deletes-the-only-copy.md) | A refused start on a full disk deleted most objects |
 | [bad-bit-erases-the-last-write](bugs/bad-bit-erases-the-last-write.md) | A start cut off an answered write that had one bad bit |
@@ -789,7 +793,7 @@ write the change checks it. These verdicts come from reading the changes to test
 | `an_id_holds_for_its_whole_period_though_the_clock_is_put_forward_three_times` | It became `no_number_of_jumps_changes_the_life_of_an_id`, outside the test kit. And an id that format 7 listed goes after exactly 35 ticks, not 36. | **Stricter in its jumps, but it had lost three details,** which [a check](286-replaced-tests-checked-again.md) has put back. The old one used the kit's `outage` as a jump, and an outage must age ids. The new one has the same bounds, and a jump at every step. |
 | `a_panic_outside_any_handler_stops_the_node_though_a_runaway_has_the_lock_on_backtraces`, `a_node_whose_log_nobody_reads_still_stops_on_a_bug_or_a_signal` | The panic is on the admin port's thread, not on one that a handler has started. | **As strict,** and [checked](286-replaced-tests-checked-again.md). The old trigger was [a bug](bugs/thread-panic-kills-nodes.md). No assertion changed. |
 | `a_muster_during_a_rebuild_waits_for_the_newcomer_and_not_for_the_lost_node`, `a_muster_summons_a_node_that_is_on_the_roll_but_has_neither_its_disk_nor_a_seat` | A hung disk keeps the newcomer from catching up, where cut links did. The first test cuts them only after the power cut, so that the muster cannot hear the newcomer. | **The old setup was wrong, and the new one is as strict,** by its author, and by another AI model that read the change. Since `20c4c184` a node that reaches no other gets no seat, so neither rebuild began. Every demand is unchanged, and both now also check that the newcomer got no vote. |
-| `the_same_players_win_though_the_prize_is_out_of_reach_for_a_while`, `players_cannot_choose_their_rolls_by_giving_up_those_that_wait` | They are no longer expected to fail. Their players keep one session, and give a task up with `$expired`. | **The old setup was wrong,** by its author's reading: it wrote the session afresh with every task that it sent, which no player can do, and which would erase any cure that is stored. The troubles and the assertions are the same, and both fail without [the fix](bugs/unavailable-rolls-again.md). |
+| `the_same_players_win_though_the_prize_is_out_of_reach_for_a_while`, `players_cannot_choose_their_rolls_by_giving_up_those_that_wait` | They are no longer expected to fail. Their players keep one session, and give a task up with `$expired`. | **The old setup was wrong, and the new one is as strict,** as its author and an AI model that had not written the change both found by reading. The old one wrote the session afresh with every task that it sent, which no player can do, and which would erase any cure that is stored. The troubles and the assertions are the same, and both fail without [the fix](bugs/unavailable-rolls-again.md). |
 | The simulator's restored worlds | They are founded at the time of the restore, as a real one is. They had no such time. | **The simulator was wrong,** by its author's reading: its cells could not tell a restored world from the first, as [bound tasks](740-a-draw-binds-its-task.md) need. No check changed. |
 
 **Still gentler than they could be.** No machine reboots while a dead node is on a roll, in the simulator or in `second-failure`, since that is [an open bug](bugs/death-and-reboot.md). And the simulator

@@ -1,11 +1,15 @@
 //! One attempt at a handler: the cell as the game sees it. It changes nothing, and only notes what is touched.
 
+use std::cell::Cell;
+
 use unzoned_api::Key;
 use unzoned_api::host::{Access, Call, Effects, Host, Missing, Origin, Rejection, Value};
 
 use super::deeds::Deed;
 use super::mint::{Ticket, is_unclaimed};
+use super::room;
 use super::serving::Serving;
+use crate::Fullness;
 use crate::request::Seq;
 use crate::state::session::Session;
 use crate::wire::errand::Needs;
@@ -22,8 +26,19 @@ pub(super) struct Attempt<'t, 'a> {
     /// To ask for writing, or for a name, counts as a miss.
     pub only_reads: bool,
     pub id: Option<&'t Key>,
+    /// Only where it matters what the handler asks for before it draws.
+    pub prelude: Option<Prelude<'t>>,
     is_sent: bool,
     mark: usize,
+}
+
+/// The part of an attempt before its first draw. That is the same for all outcomes, so it is fair to refuse a task for it.
+pub(super) struct Prelude<'t> {
+    pub is_over: &'t Cell<bool>,
+    /// After it, every object counts as missing, and is not noted as needed.
+    pub is_all: bool,
+    /// The fullest cell that has lent what it has asked to write.
+    pub fullness: Fullness,
 }
 
 impl<'t, 'a> Attempt<'t, 'a> {
@@ -31,7 +46,18 @@ impl<'t, 'a> Attempt<'t, 'a> {
     pub fn new(serving: &'t mut Serving<'a>, anchor: Option<&'t Key>) -> Attempt<'t, 'a> {
         let (mark, (missed, has_paused, only_reads, is_sent)) =
             (serving.txn.begin_attempt(), Default::default());
-        Attempt { serving, anchor, mints: 0, missed, has_paused, only_reads, id: None, is_sent, mark }
+        Attempt {
+            serving,
+            anchor,
+            mints: 0,
+            missed,
+            has_paused,
+            only_reads,
+            id: None,
+            prelude: None,
+            is_sent,
+            mark,
+        }
     }
 
     /// Runs any of the game's handlers. If anything was `missed`, the result means nothing.
@@ -99,6 +125,13 @@ impl Host for Attempt<'_, '_> {
     fn get(&mut self, key: &Key, access: Access) -> Result<Option<Value>, Missing> {
         if self.has_minted(key) {
             return Ok(None);
+        }
+        match &mut self.prelude {
+            Some(prelude) if prelude.is_over.get() && prelude.is_all => return Err(Missing),
+            Some(prelude) if !prelude.is_over.get() && access == Access::Write => {
+                prelude.fullness = prelude.fullness.max(room::of_lender(self.serving.scene, key));
+            }
+            _ => {}
         }
         let value = self.serving.txn.get(key, access).filter(|_| !self.only_reads || access == Access::Read);
         self.missed |= value.is_none();

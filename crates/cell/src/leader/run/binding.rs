@@ -8,6 +8,7 @@
 //!   a drop, a logout or an alarm, before its own work. The same `seq` and arguments give the same [dice](super::dice).
 //! - **It ends only with an answer from its handler.** A cell may still drop the job, as it does any other, and the gateway sends
 //!   it again. But that refusal [spares](crate::request::Request::spare) the task, so its player is never told `busy`.
+//! - **Its id is [claimed](super::id_claims)**, so that no other session can turn it into a repeat.
 //! - **An alarm runs it** if nobody asks any more, or the player could keep a win for a better moment.
 //!
 //! [`Bindings`](crate::leader::gate::bindings::Bindings) limits how many there are.
@@ -19,9 +20,9 @@ use unzoned_api::Key;
 
 use super::deeds::Deed;
 use super::outcome::Halt;
-use super::room;
 use super::runner::{self, Finished};
 use super::serving::{Serving, assignment};
+use super::{id_claims, room};
 use crate::leader::route::job::Phase;
 use crate::request::{Outcome, TaskRef};
 use crate::state::books::Alarm;
@@ -40,6 +41,7 @@ pub(super) fn bind(
     task: TaskRef,
     needs: Option<Needs>,
 ) -> Halt {
+    id_claims::make(&mut serving.txn, &assignment(serving.scene, key, session, task));
     session.bind(task.into(), serving.scene.objects.draft().start());
     serving.write(key, session);
     // Nearly all have finished by then, many in a cell that could not clear the alarm. So a session's tasks share one for each period.
@@ -71,8 +73,12 @@ pub(super) fn run(serving: &mut Serving, key: &Key, session: &Session) -> Result
     if serving.turn.phase == Phase::Expired {
         return Err(Halt::PutOff);
     }
-    match runner::run(serving, &assignment(serving.scene, key, session, task)) {
-        Ok(finished) if !finished.lacks_room => Ok(finished),
+    let assignment = assignment(serving.scene, key, session, task);
+    match runner::run(serving, &assignment) {
+        Ok(finished) if !finished.lacks_room => {
+            id_claims::release(&mut serving.txn, &assignment);
+            Ok(finished)
+        }
         unfinished => Err(wait(serving, key, task, unfinished.err())),
     }
 }

@@ -42,6 +42,10 @@ impl<S> Watched<S> {
     pub fn is_drawn(&self) -> bool {
         self.is_drawn.get()
     }
+
+    pub fn flag(&self) -> &Cell<bool> {
+        &self.is_drawn
+    }
 }
 
 impl<S: Seed> Seed for Watched<S> {

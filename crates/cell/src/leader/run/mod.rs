@@ -8,6 +8,7 @@ mod attempt;
 pub(super) mod binding;
 pub(super) mod deeds;
 pub(super) mod dice;
+mod id_claims;
 mod live;
 pub(super) mod mint;
 pub(super) mod order;

@@ -5,7 +5,7 @@
 //! exact, wherever the task runs. A task that only puts one timer in another's place does not need that object,
 //! unless it leaves a dead alarm.
 
-use serde::Deserialize;
+use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
 use smol_str::SmolStr;
 use unzoned_api::host::{
@@ -14,7 +14,7 @@ use unzoned_api::host::{
 use unzoned_api::{Key, code};
 
 use crate::Config;
-use crate::encoding::put_numbers;
+use crate::encoding::{append, put_numbers};
 use crate::state::books::Alarm;
 
 const DAY_MS: u64 = 24 * 3600 * 1000;
@@ -22,7 +22,7 @@ const DAY_MS: u64 = 24 * 3600 * 1000;
 const SOON_MS: u64 = 600 * 1000;
 
 #[derive(Debug, Default, PartialEq, Eq, Deserialize)]
-struct Usage {
+pub(super) struct Usage {
     timers: u64,
     /// Since the Unix epoch.
     day: u64,
@@ -30,23 +30,39 @@ struct Usage {
     /// Format 5 lacked it, so it is stored after the rest, unless it is 0.
     #[serde(skip)]
     dead_alarms_that_day: u64,
+    /// Format 9 lacked them, so they are stored after that, unless there are none.
+    #[serde(skip)]
+    pub claims: Vec<Claim>,
+}
+
+/// See [`claims`](super::id_claims).
+#[derive(Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(super) struct Claim {
+    pub id: Key,
+    pub session: Key,
 }
 
 impl Usage {
-    fn from_value(value: &Value) -> Option<Usage> {
+    pub fn from_value(value: &Value) -> Option<Usage> {
         let (usage, rest) = postcard::take_from_bytes(value.bytes()).ok()?;
-        Some(Usage { dead_alarms_that_day: postcard::from_bytes(rest).unwrap_or(0), ..usage })
+        let (dead_alarms_that_day, rest) = postcard::take_from_bytes(rest).unwrap_or_default();
+        Some(Usage { dead_alarms_that_day, claims: postcard::from_bytes(rest).unwrap_or_default(), ..usage })
     }
 
     /// `None` if it counts nothing.
-    fn to_value(&self) -> Option<Value> {
+    pub fn to_value(&self) -> Option<Value> {
         let numbers = [self.timers, self.day, self.ids_that_day, self.dead_alarms_that_day];
         let stored = match numbers {
+            _ if !self.claims.is_empty() => &numbers[..],
             [0, _, 0, 0] => return None,
             [.., 0] => &numbers[..3],
             _ => &numbers[..],
         };
-        Some(Value::new(put_numbers(&mut [0; 40], stored).to_vec().into()))
+        let mut bytes = put_numbers(&mut [0; 40], stored).to_vec();
+        if !self.claims.is_empty() {
+            append(&mut bytes, &self.claims);
+        }
+        Some(Value::new(bytes.into()))
     }
 }
 
@@ -152,7 +168,7 @@ impl Line {
         let usage = if day == before.day + 1 && (ids_that_day, dead_alarms_that_day) == (0, 0) {
             Usage { timers, ..before }
         } else {
-            Usage { timers, day, ids_that_day, dead_alarms_that_day }
+            Usage { timers, day, ids_that_day, dead_alarms_that_day, ..before }
         };
         let Some(config) = limits else { return Ok(usage) };
         if self.timers > 0 && timers > config.account_timers {
@@ -197,10 +213,13 @@ mod tests {
     }
 
     #[test]
-    fn a_usage_is_read_as_format_5_stored_it_and_with_dead_alarms() {
+    fn a_usage_is_read_as_format_5_stored_it_and_with_dead_alarms_or_claims() {
         let mut usage = Usage::from_value(&Value::new(vec![3, 9, 5].into())).unwrap();
         assert_eq!(usage, Usage { timers: 3, day: 9, ids_that_day: 5, ..Usage::default() });
         usage.dead_alarms_that_day = 300;
+        assert_eq!(Usage::from_value(&usage.to_value().unwrap()), Some(usage));
+        let claims = vec![Claim { id: "$id/1:7:a".into(), session: "$s/~0.1".into() }];
+        let usage = Usage { claims, ..Usage::default() };
         assert_eq!(Usage::from_value(&usage.to_value().unwrap()), Some(usage));
     }
 

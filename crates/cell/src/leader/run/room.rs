@@ -5,6 +5,7 @@ use unzoned_api::{Key, code};
 
 use super::attempt::Attempt;
 use super::runner::Assignment;
+use super::scene::Scene;
 use crate::Fullness;
 
 /// What the runtime's own tasks and the hooks may add all the same. Nobody could log in otherwise, or order an erasure.
@@ -23,9 +24,7 @@ pub(super) fn is_there_for(
     let (mut fullness, mut before, mut after) = (scene.fullness, 0, 0);
     let id = new_id.map(|id| (id.clone(), Some(Value::new(effects.reply.clone()))));
     for (key, value) in effects.writes.iter().chain(&id) {
-        let place = scene.objects.find(key, Access::Write).map(|(place, _)| place);
-        let lender = place.and_then(|place| scene.objects.at(place).lender);
-        fullness = fullness.max(lender.map_or(Fullness::Roomy, |cell| scene.full_cells.of(cell)));
+        fullness = fullness.max(of_lender(scene, key));
         before += stored_bytes(key);
         after += size(key, value.as_ref());
     }
@@ -48,6 +47,13 @@ pub(super) fn is_there_for(
         Fullness::Full => after <= before,
         Fullness::InReserve | Fullness::Closed | Fullness::Exhausted => after == 0 || after < before,
     }
+}
+
+/// How full the cell is that has lent this object, if any has.
+pub(super) fn of_lender(scene: &Scene, key: &Key) -> Fullness {
+    let place = scene.objects.find(key, Access::Write).map(|(place, _)| place);
+    let lender = place.and_then(|place| scene.objects.at(place).lender);
+    lender.map_or(Fullness::Roomy, |cell| scene.full_cells.of(cell))
 }
 
 fn size(key: &Key, value: Option<&Value>) -> usize {

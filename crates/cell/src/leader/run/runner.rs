@@ -9,15 +9,15 @@ use unzoned_api::host::{
 use unzoned_api::outside::calls;
 use unzoned_api::{Key, code};
 
-use super::attempt::Attempt;
+use super::attempt::{Attempt, Prelude};
 use super::deeds::{Deed, Sample};
 use super::dice::{Throw, Watched};
 use super::outcome::Lack;
 use super::presence::check_endings;
 use super::quota::{self, Bill, Receipts};
-use super::room;
 use super::serving::Serving;
 use super::txn::Txn;
+use super::{id_claims, room};
 use crate::leader::placement::is_own;
 use crate::leader::route::job::Remote;
 use crate::planted::{self, Bug};
@@ -44,7 +44,7 @@ pub(crate) struct Assignment<'a> {
 pub(crate) struct Finished {
     pub answer: Answer,
     pub wrote: bool,
-    /// A disk is full, or too many of its name are bound, so it is as if the task had never come. The answer is only for timers and hooks.
+    /// A disk is full, too many of its name are bound, or its id is claimed, so it is as if the task had never come. The answer is only for timers and hooks.
     pub lacks_room: bool,
 }
 
@@ -86,16 +86,38 @@ pub(crate) fn run(serving: &mut Serving, task: &Assignment) -> Result<Finished, 
     // The handler runs even if the id is missing. Only that shows whether the caller may send the task, and whether
     // it gets as far as any object.
     let lacks_id = std::mem::take(&mut attempt.missed);
+    let (is_bound, mark) = (attempt.serving.go.bound != 0, attempt.serving.txn.mark());
+    let is_taken =
+        if new_id.is_some() && !lacks_id { id_claims::is_taken(&mut attempt, task) } else { Ok(false) };
+    attempt.serving.txn.forget_since(mark);
+    if matches!(is_taken, Ok(true)) {
+        return Ok(Finished { answer: Err(room::refusal()), wrote: false, lacks_room: true });
+    }
+    let lacks_claims = std::mem::take(&mut attempt.missed);
+    // To be bound, a task must claim its id. Until it can, nothing may depend on what it draws.
+    let is_early = !is_bound && (lacks_id || lacks_claims);
+    if is_early || scene.is_any_full {
+        let fullness = new_id.map_or(Fullness::Roomy, |id| room::of_lender(scene, id));
+        attempt.prelude = Some(Prelude { is_over: seed.flag(), is_all: is_early, fullness });
+    }
     let weight = scene.common.weight(name, count);
     let began = (weight > 0).then(scene.clock);
     let mut result = attempt.run(&call);
     let took = began.map_or(Duration::ZERO, |began| (scene.clock)() - began);
+    let fullness = attempt.prelude.take().map_or(scene.fullness, |it| it.fullness.max(scene.fullness));
     if seed.is_drawn() && matches!(origin, Origin::Player | Origin::Operator) {
         // A disk may stay full for days. Rather than bind the outcomes that add to it, a full cell refuses all alike.
-        if scene.fullness >= Fullness::Full && attempt.serving.go.bound == 0 {
+        if fullness >= Fullness::Full && !is_bound {
             return Ok(without_room(serving));
         }
+        if is_early {
+            return Err(abandon_for_id(&mut attempt, task, &call, lacks_id, (took, weight)));
+        }
         attempt.serving.outcome.drawn = attempt.serving.outcome.done + 1;
+    }
+    // A rejection does not use the id, but a bound task has a claim to give back.
+    if lacks_claims && !attempt.missed && (result.is_ok() || is_bound) {
+        return Err(abandon_for_id(&mut attempt, task, &call, false, (took, weight)));
     }
     if origin == Origin::Operator {
         result = result.and_then(|it| check_endings(&mut attempt.serving.txn, &it).map(|()| it));
@@ -154,6 +176,21 @@ pub(crate) fn run(serving: &mut Serving, task: &Assignment) -> Result<Finished, 
 fn without_room(serving: &mut Serving) -> Finished {
     serving.txn.count(Event::TasksWithoutRoom);
     Finished { answer: Err(room::refusal()), wrote: false, lacks_room: true }
+}
+
+/// The task lacks its id, or what shows whether another has claimed that.
+#[cold]
+fn abandon_for_id(
+    attempt: &mut Attempt,
+    task: &Assignment,
+    call: &Call,
+    lacks_id: bool,
+    timing: (Duration, u8),
+) -> Needs {
+    if !lacks_id {
+        _ = id_claims::is_taken(attempt, task);
+    }
+    abandon(attempt, task, call, (lacks_id, false), timing)
 }
 
 /// Says what the task needs, and leaves the leader what it takes to guess the rest.

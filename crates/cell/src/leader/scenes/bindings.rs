@@ -5,8 +5,11 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 use std::time::Duration;
 
-use unzoned_api::host::{Access, Call, Effects, Host, Logic, Origin, Rejection, Value};
-use unzoned_api::{Key, code};
+use rand::Rng;
+use unzoned_api::host::{
+    Access, Call, Effects, Host, Logic, Origin, Rejection, USAGE_KIND, Value, key_of_id,
+};
+use unzoned_api::{Handlers, Key, Tx, code};
 
 use super::{GATEWAY, ask, lead, mail_of, open, session_of};
 use crate::leader::batch::Passenger;
@@ -26,10 +29,14 @@ fn object_in(cell: crate::CellId, kind: &str) -> Key {
 }
 
 /// Every task replies with its roll. `hit` adds that to the boss, and `visit` needs the inn before it draws.
+/// `fine` is a `hit` that is rejected in the end, and `stab` one that asks for the boss before it draws.
 fn play(call: &Call, host: &mut dyn Host) -> Result<Effects, Rejection> {
     let missing = |_| Rejection::new(code::REJECTED, "missing");
     if call.name == "visit" {
         host.get(&object_in(B, "inn"), Access::Write).map_err(missing)?;
+    }
+    if call.name == "stab" {
+        host.get(&object_in(B, "boss"), Access::Write).map_err(missing)?;
     }
     let roll = match call.name {
         "walk" => 0,
@@ -37,13 +44,13 @@ fn play(call: &Call, host: &mut dyn Host) -> Result<Effects, Rejection> {
         _ => call.seed.draw(),
     };
     let mut effects = Effects { reply: roll.to_le_bytes().to_vec().into(), ..Effects::default() };
-    if ["hit", "visit", "pay"].contains(&call.name) {
+    if ["hit", "visit", "pay", "fine", "stab"].contains(&call.name) {
         let boss = if call.name == "visit" { object_in(A, "boss") } else { object_in(B, "boss") };
         let before = host.get(&boss, Access::Write).map_err(missing)?;
         let after = [before.as_ref().map_or(&[][..], |it| it.bytes()), &effects.reply].concat();
         effects.writes.push((boss, Some(Value::new(after.into()))));
     }
-    Ok(effects)
+    if call.name == "fine" { Err(Rejection::new(code::REJECTED, "fined")) } else { Ok(effects) }
 }
 
 /// The players' cell, and the boss's.
@@ -92,6 +99,20 @@ impl Pair<'_, '_, '_> {
     fn join(&mut self, player: u64, name: &str) {
         open(self.near, player, 1);
         ask(self.near, 1, (player, 1, name, b""));
+    }
+
+    /// The same with an id. All players have one account.
+    fn join_with_id(&mut self, player: u64, name: &str, id: &str) {
+        let identity = Identity { account: usage().name().into(), operator: false };
+        let session = Session::new(identity, Connection { gateway: GATEWAY, number: player }, 0, 1);
+        self.near.0.objects.write(self.near.0.cx.now.time, session_of(player), Some(session.to_value()));
+        let tasks = [TaskRef { seq: 1, name, args: b"\x80", id: Some(id) }.into()].into();
+        self.request(player, Work::Tasks { session: session_of(player), epoch: 1, ack: 0, tasks, spared: 0 });
+    }
+
+    /// Nothing here reads a disk, so the players' cell must be told that an object of its own is not there.
+    fn note_absent(&mut self, key: &Key) {
+        self.near.0.objects.note_absent(self.near.0.cx.now.time, key);
     }
 
     fn request(&mut self, connection: u64, work: Work) {
@@ -336,4 +357,136 @@ fn a_task_that_was_bound_before_its_cell_was_full_waits_for_room() {
         pair.set_fullness(Fullness::Roomy);
         assert_eq!(replies(&pair.pass(400, true)), [first_roll("hit")]);
     });
+}
+
+/// An id whose object has its home in the players' cell, and that object.
+fn near_id(after: &str) -> (String, Key) {
+    let ids = (0..).map(|n| format!("{after}{n}")).map(|id| (key_of_id(usage().name(), false, &id), id));
+    ids.map(|(key, id)| (id, key)).find(|(_, key)| SlotMap::founded(3).holder(key.slot()) == A).unwrap()
+}
+
+/// That of the account which uses ids.
+fn usage() -> Key {
+    object_in(A, USAGE_KIND)
+}
+
+/// The players' cell has all that a task with this id needs of the runtime.
+fn id_at_hand(pair: &mut Pair, name: &str) -> String {
+    let (id, key) = near_id(name);
+    pair.note_absent(&key);
+    if pair.value(&usage()).is_none() {
+        pair.note_absent(&usage());
+    }
+    id
+}
+
+#[test]
+fn a_second_session_cannot_use_the_id_of_a_bound_task() {
+    for rival in ["walk", "roll", "hit"] {
+        with_pair(64, |pair| {
+            let (id, other) = (id_at_hand(pair, "a"), id_at_hand(pair, "b"));
+            pair.join_with_id(1, "hit", &id);
+            pair.pass(1, false);
+            assert!(pair.is_bound(1));
+            for _ in 0..3 {
+                pair.join_with_id(2, rival, &id);
+                let outcomes = pair.pass(60, false);
+                let has_committed = |it: &Outcome| matches!(it, Outcome::Finished { answer: Ok(_), .. });
+                assert!(!outcomes.iter().any(has_committed) && !pair.is_bound(2), "{rival}: {outcomes:?}");
+            }
+            pair.join_with_id(3, "walk", &other);
+            assert_eq!(replies(&pair.pass(100, false)).len(), 1);
+
+            pair.pass(400, true);
+            pair.join_with_id(4, rival, &id);
+            assert_eq!(replies(&pair.pass(20, true)), [pair.damage(B)]);
+            assert_eq!(pair.damage(B).len(), 8);
+        });
+    }
+}
+
+#[test]
+fn an_id_is_free_again_once_its_bound_task_is_rejected_or_its_session_has_gone() {
+    for is_deleted in [false, true] {
+        with_pair(64, |pair| {
+            let id = id_at_hand(pair, "a");
+            pair.join_with_id(1, "fine", &id);
+            pair.pass(100, false);
+            assert!(pair.is_bound(1) && pair.value(&usage()).is_some());
+            if is_deleted {
+                pair.near.0.objects.write(pair.near.0.cx.now.time, session_of(1), None);
+            }
+            pair.pass(400, true);
+            assert_eq!(pair.value(&usage()).is_some(), is_deleted);
+            pair.join_with_id(2, "walk", &id);
+            assert_eq!(replies(&pair.pass(20, true)), [[0; 8]]);
+        });
+    }
+}
+
+#[test]
+fn a_task_that_lacks_its_id_or_its_accounts_usage_is_unavailable_whatever_it_would_draw() {
+    for (name, lacks_id) in [("roll", true), ("hit", true), ("roll", false), ("hit", false)] {
+        with_pair(64, |pair| {
+            let (id, key) = near_id("a");
+            // The other one is never read from the disk.
+            pair.note_absent(&if lacks_id { usage() } else { key });
+            pair.join_with_id(1, name, &id);
+            pair.pass(1, true);
+            let boss = pair.near.0.objects.get(&object_in(B, "boss"), Access::Read).is_some();
+            assert!(!pair.is_bound(1) && !boss, "{name}, {lacks_id}");
+            let outcomes = pair.pass(100, true);
+            let is_rejection = |it: &Outcome| matches!(it, Outcome::Finished { answer: Err(why), .. } if why.code == code::UNAVAILABLE);
+            assert!(outcomes.iter().any(is_rejection), "{name}, {lacks_id}: {outcomes:?}");
+        });
+    }
+}
+
+#[test]
+fn a_task_that_asks_for_a_full_cells_object_before_it_draws_is_refused_and_one_that_asks_later_waits() {
+    for (name, is_bound) in [("stab", false), ("hit", true)] {
+        with_pair(64, |pair| {
+            pair.far.0.cx.set_fullness(Fullness::Full);
+            pair.pass(20, true);
+            pair.join(1, name);
+            let outcomes = pair.pass(100, true);
+            assert_eq!(
+                (refuses(&outcomes, 1), pair.is_bound(1)),
+                (usize::from(!is_bound), is_bound),
+                "{name}"
+            );
+            assert!(pair.damage(B).is_empty());
+            pair.set_fullness(Fullness::Roomy);
+            pair.pass(400, true);
+            ask(pair.near, 2, (1, 1, name, b""));
+            pair.pass(20, true);
+            assert_eq!(pair.damage(B), first_roll(name));
+        });
+    }
+}
+
+#[unzoned_api::task]
+fn careful(tx: &mut Tx) -> unzoned_api::Result<bool> {
+    Ok(tx.rng().random_bool(0.5))
+}
+
+#[test]
+#[should_panic(expected = "it is bound for the list of its account's ids")]
+fn known_bug_a_task_with_an_id_that_needs_nothing_after_its_draw_is_not_bound_where_accounts_are_tracked() {
+    let is_bound = |game: Handlers| {
+        let (game, mut is_bound): (Arc<dyn Logic>, _) = (Arc::new(game.task(careful)), false);
+        lead(&mut Bench::new(B), &game, 1, |far| {
+            lead(&mut Bench::new(A), &game, 1, |near| {
+                let pair = &mut Pair { near, far, runs: &AtomicUsize::new(0) };
+                let id = id_at_hand(pair, "a");
+                pair.join_with_id(1, "careful", &id);
+                let answers = replies(&pair.pass(1, false)).len();
+                is_bound = pair.is_bound(1);
+                assert_eq!(answers, usize::from(!is_bound));
+            })
+        });
+        is_bound
+    };
+    assert!(!is_bound(Handlers::new()));
+    assert!(!is_bound(Handlers::new().track_accounts()), "it is bound for the list of its account's ids");
 }
