@@ -23,6 +23,9 @@ const PAUSE_PER_WRITE: Duration = Duration::from_micros(50);
 const BROAD_SWEEP: u32 = 8;
 const TIMES_QUEUED: u32 = 2;
 const LONGEST_PAUSE: Duration = Duration::from_millis(16);
+/// But on a full network a sweep of many links may earn this much for each, up to that. Those writes would otherwise be half of
+/// a node's packets. See journal/701-full-size-again.md.
+const WHEN_FULL: (Duration, Duration) = (Duration::from_micros(350), Duration::from_millis(50));
 /// Sweeps may run this far ahead of their pauses. A shorter wait would cost a wake-up, and gather next to nothing.
 const SLACK: Duration = Duration::from_millis(1);
 /// A link's quickest round trip counts as this much longer at each echo, in case its way has changed.
@@ -115,7 +118,8 @@ impl Pace {
 
     fn note_sweep(&mut self, now: Time, writes: u32) {
         let for_the_network = self.queued * TIMES_QUEUED * writes.min(BROAD_SWEEP) / BROAD_SWEEP;
-        let pause = for_the_network.max(PAUSE_PER_WRITE * writes).min(LONGEST_PAUSE);
+        let longest = (WHEN_FULL.0 * writes).clamp(LONGEST_PAUSE, WHEN_FULL.1);
+        let pause = for_the_network.min(longest).max((PAUSE_PER_WRITE * writes).min(LONGEST_PAUSE));
         self.served_at = self.served_at.max(now) + pause;
     }
 
@@ -171,7 +175,14 @@ mod tests {
     fn a_large_cluster_makes_a_bounded_number_of_writes_and_no_packet_waits_long() {
         let (writes, longest_us) = send(100_000, 79, &[]);
         assert!(writes < 20_100 && longest_us < 4000, "{writes}, {longest_us}");
-        assert!(send(100_000, 999, &[[1000, 900_000]]).1 <= LONGEST_PAUSE.as_micros() as u64);
+        assert!(send(100_000, 999, &[]).1 <= LONGEST_PAUSE.as_micros() as u64);
+        assert!(send(100_000, 999, &[[1000, 900_000]]).1 <= WHEN_FULL.1.as_micros() as u64);
+    }
+
+    #[test]
+    fn on_a_full_network_only_a_node_with_many_links_pauses_for_longer() {
+        let [few, many] = [39, 149].map(|links| send(20_000, links, &[[1000, 30_000]; 3]));
+        assert!(few.1 <= 16_000 && many.1 > 40_000 && many.0 < 4000, "{few:?}, {many:?}");
     }
 
     #[tokio::test]
