@@ -176,3 +176,43 @@ At 120,000 a second on forty servers, `thrash` and a killed node refused nobody,
 Every run passed its check and its audit, except the last in the table, which left too many tasks unanswered for a verdict. The journal has every run, on [eight](250-eight-servers.md), on [twelve](362-twelve-servers.md) and on [forty](251-full-size-on-separate-machines.md).
 
 **Predicted, not measured:** in proportion to eight servers, 1.5 million would need 150. That is arithmetic, not simulation, and it overstates what forty committed by 85%. We expect no number of machines to hold it.
+
+## Twelve and forty servers, with 0.4
+
+Tidefall's `peak` with default settings, on rented 8-core servers. Players came in over 10 to 20 s, and each row is one run, timed for 12 to 20 s a little later. All of Unzoned's passed the shrunken check and the audit. The twelves are three sets, always in the same order.
+
+![Tasks committed against servers](../bench/results/fleet/servers.svg)
+
+| servers | build | offered | committed | refused | p50 / p99 ms | stolen %: mean, worst |
+|--:|---|--:|--:|--:|--:|--:|
+| 12 | 0.4 | 240,000 | 239,563 | 0 | 32 / 178 | 12, 39 |
+| 12 | 0.4 | 240,000 | 240,395 | 0 | 40 / 347 | 13, 38 |
+| 12 | 0.4 | 240,000 | 240,092 | 0 | 34 / 297 | 8, 24 |
+| 12 | before its last fix | 240,000 | 249,237 | 97,304 | 116 / over | 12, 32 |
+| 12 | before its last fix | 240,000 | 228,936 | 204,077 | 150 / over | 14, 46 |
+| 12 | before its last fix | 240,000 | 240,569 | 0 | 24 / 122 | 7, 16 |
+| 12 | before its last fix | 240,000 | 239,000 | 12 | 35 / 367 | 9, 23 |
+| 12 | before its last fix | 240,000 | 209,284 | 69,824 | 148 / over | 10, 28 |
+| 12 | before its last fix | 240,000 | 221,570 | 94,262 | 62 / over | 13, 39 |
+| 12 | the floor | 240,000 | 240,112 | 0 | 9.8 / 1,313 | 10, 37 |
+| 12 | the floor | 240,000 | 240,169 | 0 | 7.7 / 285 | 8, 38 |
+| 12 | the floor | 240,000 | 240,128 | 0 | 7.4 / 34 | 6, 16 |
+| 40 | before its last fix | 250,000 | 251,293 | 0 | 25 / 315 | 12, 38 |
+| 40 | the floor | 250,000 | 249,858 | 0 | 6.2 / 43 | 10, 35 |
+| 40 | 0.4 | 400,000 | 402,840 | 11,244 | 28 / 901 | 10, 40 |
+| 40 | 0.4 | 400,000 | 399,484 | 11,483 | 26 / 699 | 10, 49 |
+| 40 | before its last fix | 400,000 | 397,843 | 4,214 | 34 / 1,278 | 9, 29 |
+| 40 | before its last fix | 400,000 | 394,054 | 50,855 | 45 / 6,488 | 9, 41 |
+| 40 | the floor | 400,000 | 399,822 | 0 | 7.7 / 68 | 11, 47 |
+| 40 | before its last fix | 800,000 | 462,315 | 1,547,678 | over | 11, 56 |
+| 40 | the floor | 800,000 | 799,577 | 0 | 15 / 3,387 | 9, 47 |
+
+Rates are tasks a second, and one above the offered rate includes a backlog. *Over* means that more than 1% were refused or not answered in time. The last fix limits how many players are sent to one node.
+
+- **No row holds its load** by our rule: nobody refused, a median of at most 1.5 times the floor's, and a p99 of at most twice. The best median is three times the floor's.
+- **The most that a server commits falls from 20,000 a second on twelve to 12,000 on forty.** The target is a fall of a fifth at most.
+- **The bottleneck is the packets of the slowest few servers.** Half of all cores stay idle. A server whose host is slow, or which has taken over a slow one's cell, has round trips of 400 ms or more, and tasks everywhere wait for its objects. [The journal](551-where-the-time-goes.md) shows where the time goes.
+- **Storms and faults lost nothing.** Before the last fix, forty servers at 250,000 a second went through [growth, three storms, a kill, a freeze, a backup, a lost zone and a power cut](553-storms-and-faults-on-forty.md). The kill and the freeze cost no refusal, and the affected players waited about a second at most. Servers that joined under load took little of it.
+
+TLS and a world larger than `--memory` had [one run each on an earlier build](552-each-change-on-rented-servers.md), which committed 240,000 on twelve and refused some. Eighty servers and the full world have not been run. The project's first version lacks these tools, and was [compared only on one machine](157-figures-of-many-small-cells.md#the-baseline-beside-a-later-commit).
+

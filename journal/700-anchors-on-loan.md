@@ -2,7 +2,7 @@
 
 **The problem.** On [150 rented servers](690-the-main-job-at-full-size.md) commits peaked near 710,000 a second, and then fell to 432,000. A task that moves a player from one anchor to another writes both, so one is lent. That took over 100 ms there, and single sick cells kept what they had borrowed for seconds.
 
-**The result, in the model.** Its ceiling rose from 47,000 a second to 69,800, of 80,000 that are offered. Beside one sick cell it keeps 86% of its rate, where it kept about 40%.
+**The result, in the model.** Its ceiling rose from 47,000 a second to 69,800, of 80,000 that are offered. Beside one sick cell it keeps 86% of its rate, where it kept about 40%. [Real servers gained far less from it](701-full-size-again.md#each-change-on-these-servers).
 
 All figures here are of `cells --counted`, by [the commands in its README](../bench/cells/README.md#how-long-players-wait). Such a run repeats exactly, so each was made once, with seed 1. It checks no answers.
 The earlier trials had objects without lore, and these have it. The switches that we tried are in [a patch](700-trials.patch) to 679e92cb.
@@ -81,6 +81,11 @@ Against 62,100, unless it says otherwise:
 | A sick cell's tasks always travel, and all that it lends stays away | 67,100 against 65,500 beside it, and 60,000 against 59,100 at 2 ms | Four more rules for 2% |
 
 Our first try at "away less" lost 10%. It counted each session as away since its last loan by request, which drew tasks to sessions.
+
+## Attempts to break it
+
+An AI model that had not written it ran 50 checked loads on real processes, with far, slow and stuttering nodes and about 500 faults. All 7 million tasks were answered, and passed the whole check.
+Beside a far node it beat ac1c0aa7 in five pairs of five. In one run of seven with a far zone it gained nothing, which did not repeat and was not traced.
 
 ## What it costs
 

@@ -8,7 +8,8 @@ A commit is two hops itself, so that is six hops. [At full size](690-the-main-jo
 We looked for a way to run such a task without that wait. The five promises must hold, handlers stay plain code, and a dead cell may block no more than it does today.
 
 **We found no sound way to remove the wait. We found one that takes two of the six hops off it:** a follower relays the letters.
-It is kept as [a patch](730-relay.patch), for 8a0a3d5b, until it has been measured on real servers and attacked on real processes.
+It is kept as [a patch](730-relay.patch), for 8a0a3d5b, since **it gained nothing on 150 real servers:** [925,893 tasks a second with it, and 982,462 without](701-full-size-again.md#each-change-on-these-servers), in one run each. There the packets are the limit, and it adds some.
+An AI model that had not written it attacked it on real processes, in most of 50 checked runs with about 500 faults, and found no loss and no wrong answer. It may pay where a network is slow but not full, which we have not measured.
 
 All figures are single runs of the model, which repeat exactly. None is from real servers.
 

@@ -82,8 +82,8 @@ Each is in the [known issues](../docs/limits.md). Its test runs with all the oth
 | what | why it has no test |
 |---|---|
 | A stolen node key, or the right to write to etcd, breaks every promise | [Nodes trust each other fully](../docs/limits.md#for-a-cluster). No check exists that could fail, and to add one takes another design |
-| Forty servers fall far short of 1.5 million tasks a second | It takes [those servers](../docs/reference/scale.md#on-separate-machines) |
-| Some things are slower than in 0.3: `busy` can take 800 ms, readers yield for 250 ms, piled-up timers trickle, hot objects queue apart later, logins spread a small world, and a task takes 13 to 18% more CPU. `check-release` refuses old outlines | The manual now describes these as the design, and no test here asserts a speed |
+| 150 servers commit under two thirds of 1.5 million tasks a second, and [less for a second or two at times](701-full-size-again.md#what-stands-in-the-way) | It takes [those servers](../docs/reference/scale.md#on-separate-machines) |
+| Some things are slower than in 0.3: `busy` can take 800 ms, readers yield for 250 ms, piled-up timers trickle, hot objects queue apart later, logins spread a small world, and a task takes [5 or 6% more CPU](711-what-a-packed-task-costs.md). `check-release` refuses old outlines | The manual now describes these as the design, and no test here asserts a speed |
 | [Four blemishes of the console](bugs/console-misleads.md#what-is-left), such as a button's label | They mislead nobody about the world, and each test takes a browser and a cluster |
 | An older node may [drop a fresh field](bugs/drop-fields-left-on.md) if it hears late of a newer build | Suspected by reading |
 | The [generation counter](bugs/memory-goes-back.md) may not fire | It has never run on a hypervisor |
@@ -100,6 +100,7 @@ Each is in the [known issues](../docs/limits.md). Its test runs with all the oth
 
 | bug | how it showed |
 |---|---|
+| [overload-is-called-unavailable](bugs/overload-is-called-unavailable.md) | Tasks that waited in a queue were rejected as `unavailable`, with no node down |
 | [any-new-leader-resends-all](bugs/any-new-leader-resends-all.md) | Any cell's new leader had every waiting request sent again |
 | [shunned-players-are-sent-to-a-dead-node](bugs/shunned-players-are-sent-to-a-dead-node.md) | A shunned node kept sending some players to a dead one |
 | [quiet-node-thinks-it-is-overloaded](bugs/quiet-node-thinks-it-is-overloaded.md) | After a quiet time, a node refused part of a burst |

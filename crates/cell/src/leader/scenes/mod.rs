@@ -12,6 +12,7 @@ mod luggage;
 mod names;
 mod places;
 mod players;
+mod queues;
 
 use std::sync::Arc;
 
