@@ -292,5 +292,6 @@ AI models did all of this work, the reviews and the attempts to break a fix incl
 - [552](552-each-change-on-rented-servers.md) What each change gained on rented servers
 - [553](553-storms-and-faults-on-forty.md) Storms and faults on forty servers
 - [690](690-the-main-job-at-full-size.md) The main job at full size, on 150 servers: where the time went, and the first trials
+- [691](691-one-machine-beside-0.4.md) One machine, beside 0.4: the fixes, and the changes for full size
 - [700](700-anchors-on-loan.md) Anchors on loan, slow cells and sick ones
 - [701](701-full-size-again.md) The main job at full size, again
