@@ -796,6 +796,7 @@ write the change checks it. These verdicts come from reading the changes to test
 | `a_muster_during_a_rebuild_waits_for_the_newcomer_and_not_for_the_lost_node`, `a_muster_summons_a_node_that_is_on_the_roll_but_has_neither_its_disk_nor_a_seat` | A hung disk keeps the newcomer from catching up, where cut links did. The first test cuts them only after the power cut, so that the muster cannot hear the newcomer. | **The old setup was wrong, and the new one is as strict,** by its author, and by another AI model that read the change. Since `20c4c184` a node that reaches no other gets no seat, so neither rebuild began. Every demand is unchanged, and both now also check that the newcomer got no vote. |
 | `the_same_players_win_though_the_prize_is_out_of_reach_for_a_while`, `players_cannot_choose_their_rolls_by_giving_up_those_that_wait` | They are no longer expected to fail. Their players keep one session, and give a task up with `$expired`. | **The old setup was wrong, and the new one is as strict,** as its author and an AI model that had not written the change both found by reading. The old one wrote the session afresh with every task that it sent, which no player can do, and which would erase any cure that is stored. The troubles and the assertions are the same, and both fail without [the fix](bugs/unavailable-rolls-again.md). |
 | The simulator's restored worlds | They are founded at the time of the restore, as a real one is. They had no such time. | **The simulator was wrong,** by its author's reading: its cells could not tell a restored world from the first, as [bound tasks](740-a-draw-binds-its-task.md) need. No check changed. |
+| `a_want_that_was_repeated_while_its_loan_was_on_its_way_does_not_wait_for_another` | It lends a small object, and a repeat is met by its loan even after the receipt. | **One assertion was made obsolete by [the design](700-anchors-on-loan.md), and the rest is as strict,** as an AI model that had not written the change found by reading. It asked for three more cases, of which we added one. |
 
 **Still gentler than they could be.** No machine reboots while a dead node is on a roll, in the simulator or in `second-failure`, since that is [an open bug](bugs/death-and-reboot.md). And the simulator
 gives a drain under load more time if players make keys faster than the seed lets a cell move them. That is [an open bug](bugs/drain-is-outrun.md) too.
