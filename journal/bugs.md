@@ -36,6 +36,7 @@ Each is in the [known issues](../docs/limits.md). Its test runs with all the oth
 | [power-cut-with-etcd](bugs/power-cut-with-etcd.md) | [`power-cut-with-etcd.py`](../testing/open-bugs/cases/power-cut-with-etcd.py) |
 | [dead-cell-stops-others-calls](bugs/dead-cell-stops-others-calls.md#what-is-left) | `known_bug_a_call_is_tried_again_though_a_cell_dies_that_has_borrowed_it_with_others_for_an_operator` |
 | [snapshot-run-mints-other-names](bugs/snapshot-run-mints-other-names.md#what-is-left) | `known_bug_a_task_that_is_refused_after_an_attempt_gets_the_same_minted_names_when_it_is_sent_again` |
+| [quota-cancels-a-bound-task](bugs/quota-cancels-a-bound-task.md) | `known_bug_a_bound_task_runs_though_another_session_uses_up_the_days_ids` |
 | [id-binds-a-careful-task](bugs/id-binds-a-careful-task.md#what-is-left) | `known_bug_a_task_with_an_id_that_needs_nothing_after_its_draw_is_not_bound_where_accounts_are_tracked` |
 | [players-crowd-an-heir](bugs/players-crowd-an-heir.md#what-is-left) | `known_bug_a_node_whose_one_cell_has_most_of_the_load_is_not_sent_most_of_the_players` |
 | [some-sick-nodes-are-not-shunned](bugs/some-sick-nodes-are-not-shunned.md) | `known_bug_a_node_that_dies_whenever_it_leads_is_soon_left_without_a_lead`, `known_bug_a_node_whose_link_is_still_broken_is_not_tried_again_at_the_players_cost`, `known_bug_a_leader_whose_processor_is_evenly_slow_hands_over` |
@@ -64,7 +65,7 @@ Each is in the [known issues](../docs/limits.md). Its test runs with all the oth
 | [cast-cuts-a-number](bugs/cast-cuts-a-number.md) | `known_bug_a_task_whose_cast_overflows_is_rejected` |
 | [csharp-rounds-a-widened-float](bugs/csharp-rounds-a-widened-float.md#what-is-left) | `known_bug_a_hidden_float_rounds_no_number_in_a_list_of_untagged_enums` |
 | [kit-lacks-two-limits](bugs/kit-lacks-two-limits.md#what-is-left) | `known_bug_an_account_has_its_quota_of_timers` |
-| [query-misses-a-changed-object](bugs/query-misses-a-changed-object.md) | `known_bug_a_query_does_not_miss_an_object_whose_indexed_field_an_upgrade_changes_despite_since` |
+| [query-misses-a-changed-object](bugs/query-misses-a-changed-object.md) | `known_bug_a_query_does_not_miss_an_object_whose_indexed_field_an_upgrade_changes_despite_since`, `known_bug_a_query_does_not_miss_an_object_after_a_revision_has_removed_its_fields_function` |
 | [slow-disk-is-not-shunned](bugs/slow-disk-is-not-shunned.md#what-is-left) | `known_bug_a_leader_whose_syncs_are_far_slower_hands_over_though_its_followers_are_always_writing_too` |
 | [dead-cells-copy-stops-writers](bugs/dead-cells-copy-stops-writers.md) | `known_bug_an_object_of_a_sound_cell_is_written_though_a_dead_cell_has_a_copy` |
 | [spare-misses-a-drain](bugs/spare-misses-a-drain.md) | `known_bug_a_spare_that_cannot_reach_etcd_serves_its_players_after_a_drain` |

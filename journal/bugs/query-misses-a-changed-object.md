@@ -40,3 +40,12 @@ The same cure would do for `since`, but a sweep after each new version is just w
 
 `a_query_does_not_miss_an_object_whose_indexed_field_a_raised_revision_changes` was the expected failure, in the test kit's tests. The three after it are for rollouts, rollbacks and the indexes that go on.
 `known_bug_a_query_does_not_miss_an_object_whose_indexed_field_an_upgrade_changes_despite_since` shows what is left.
+
+## A function that is removed
+
+**Open.** A model that had not written the fix found it on real processes. Revision 1 caps an indexed age at 20 as it reads, and creates a pet of 40. That is stored as 40, and listed under 20.
+A build without the function, whether a higher revision or a rollback, reads 40, and its query for 40 commits with nothing. A new sweep mends it.
+
+The check asks only whether *this* build has a function, and only of a higher revision. A cure that we have not tried: any note of a revision says that its lister had a function, so a higher one without is `unindexed` too. For the rollback, spoil the index when what is stored differs from what is listed.
+
+Its test is `known_bug_a_query_does_not_miss_an_object_after_a_revision_has_removed_its_fields_function`.

@@ -462,6 +462,23 @@ fn a_lower_revision_that_has_no_function_for_the_field_leaves_the_index_to_be_sw
     assert_eq!(pets_of_twenty(&world), Ok(1));
 }
 
+/// A known bug: `journal/bugs/query-misses-a-changed-object.md`.
+#[test]
+#[should_panic(expected = "the query has missed it")]
+fn known_bug_a_query_does_not_miss_an_object_after_a_revision_has_removed_its_fields_function() {
+    #[derive(Object, Serialize, Deserialize, Clone)]
+    #[index(by_age = age)]
+    struct Pet {
+        age: u8,
+    }
+    let world = World::new(Game::new().revision(1).indexes::<second::Pet>());
+    world.run(|tx| tx.create(Ref::named("a"), second::Pet { age: 40 })).unwrap();
+    world.deploy(Game::new().revision(2).indexes::<Pet>());
+    assert_eq!(world.read(Ref::<Pet>::named("a")).age, 40);
+    let is_found = world.run(|tx| Ok(Pet::by_age().prefix(40).first(tx)?.is_some()));
+    assert_ne!(is_found, Ok(false), "the query has missed it");
+}
+
 #[test]
 fn after_a_rollback_an_index_answers_unless_the_higher_revision_has_stored_another_value_for_its_field() {
     for (age, found) in [(10, Ok(0)), (30, Err("unindexed".into()))] {

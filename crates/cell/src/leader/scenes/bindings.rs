@@ -405,6 +405,24 @@ fn a_second_session_cannot_use_the_id_of_a_bound_task() {
     }
 }
 
+/// A known bug: `journal/bugs/quota-cancels-a-bound-task.md`.
+#[test]
+#[should_panic(expected = "the bound task was dropped")]
+fn known_bug_a_bound_task_runs_though_another_session_uses_up_the_days_ids() {
+    with_pair(64, |pair| {
+        pair.near.0.cx.config.account_ids_per_day = 1;
+        let (id, other) = (id_at_hand(pair, "a"), id_at_hand(pair, "b"));
+        pair.join_with_id(1, "hit", &id);
+        pair.pass(1, false);
+        assert!(pair.is_bound(1));
+        pair.join_with_id(2, "walk", &other);
+        pair.pass(10, false);
+        pair.pass(400, true);
+        assert!(!pair.is_bound(1));
+        assert_eq!(pair.damage(B).len(), 8, "the bound task was dropped");
+    });
+}
+
 #[test]
 fn an_id_is_free_again_once_its_bound_task_is_rejected_or_its_session_has_gone() {
     for is_deleted in [false, true] {

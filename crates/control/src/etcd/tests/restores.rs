@@ -89,7 +89,8 @@ async fn an_election_under_running_nodes_is_noticed_and_only_the_planner_writes(
     nodes[0].await_a_plan().await;
     let entries = async || server.client.status().await.unwrap().unwrap().raft_index;
     let contacts = || Vec::from_iter(nodes.iter().map(|node| node.control.contact()));
-    let (before, contacts_before) = (entries().await, contacts());
+    let planner = async || server.client.get::<String>("/c/planner").await.unwrap().0.map(|it| it.lease);
+    let (planner_before, before, contacts_before) = (planner().await, entries().await, contacts());
 
     server.elect().await;
     let term = server.term().await;
@@ -101,8 +102,10 @@ async fn an_election_under_running_nodes_is_noticed_and_only_the_planner_writes(
     let rejoined =
         contacts().iter().zip(contacts_before).filter(|(now, before)| *now != before).count() as i64;
     let logged = entries().await - before;
+    // If that was the planner, each node has stood for its place.
+    let candidates = if planner().await == planner_before { 0 } else { nodes.len() as i64 };
     assert!(
-        logged < i64::from(NODES / 2) + 6 * rejoined,
+        logged < i64::from(NODES / 2) + 6 * rejoined + candidates,
         "{logged} entries, though only {rejoined} nodes took new leases"
     );
 }
