@@ -2,7 +2,7 @@
 
 **The questions.** Did the bug fixes since ac1c0aa7 cost speed? And what do the changes for [full size](690-the-main-job-at-full-size.md) cost or gain on one machine?
 
-**The answers.** The fixes cost nothing that shows. **The changes for full size have no verdict,** since the host disturbed most of their runs. Their best runs equal 0.4's, and none is clearly better.
+**The answers.** The fixes cost nothing that shows. The changes for full size show no cost and no gain on spread `peak` and the bank. **On packed `peak` and `boss` they have no verdict,** since the host disturbed most of those runs. The best equal 0.4's.
 **`boss` was never within the tick,** in any build, at 10,000 players or at 20,000.
 
 ## The method
@@ -78,8 +78,26 @@ This is before the longer pause between broad sweeps. **The machine's own speed 
 | hot account | 219 (41), 190 (42), 171 (54) | 183 (50), 190 (45), 174 (48) |
 | stolen | 0, 0, 0 | 1, 3, 0 |
 
-f8904bbf was worse in most pairs, so **a loss is not ruled out.** Its medians in the bank are 3 to 19% lower, though within the range of ac1c0aa7.
+f8904bbf was worse in most pairs, so **these runs do not rule out a loss.** Its medians in the bank are 3 to 19% lower, though within the range of ac1c0aa7.
 Its third packed run had one late second with nothing stolen, which no packed run of an older build had. That was not traced.
+
+## Once more, with all the changes: ee8624d0
+
+Seeds 4 to 6. There was time only for spread `peak` and the bank.
+
+| | ac1c0aa7 | ee8624d0 |
+|---|--:|--:|
+| spread `peak`: p99, ms | 37, 36, 32 | 32, 34, 40 |
+| CPU, µs | 114, 118, 112 | 116, 122, 118 |
+| refused in the warm-up | 11,217; 97; 0 | 394; 40,223; 15,637 |
+| stolen | 1, 16, 2 | 1, 34, 103 |
+| the bank: uniform | 448 (29), 236 (159), 118 (752) | 476 (24), 481 (29), 329 (34) |
+| Zipf | 279 (34), 220 (40), 147 (66) | 289 (30), 298 (30), 230 (39) |
+| hot account | 218 (48), 144 (59), 128 (66) | 218 (44), 215 (45), 155 (51) |
+| stolen | 0, 23, 113 | 0, 0, 29 |
+
+Nobody was refused in a timed part. Each build's `peak` was late twice, by the p99 of one kind of task. Its CPU is 2 to 5% higher in each pair, which is less than ac1c0aa7's own runs differ by.
+This time the host hit the older build's bank. The quiet runs of both reach the same rates, so the bank's loss above did not repeat.
 
 ## An earlier try, which the host spoilt
 
@@ -92,4 +110,4 @@ These were played by the load generator of 679e92cb, whose runtime is that of c0
 | `boss` at 10,000, with them | 42, over, over | 147, 165, 182 | 0; 39,692; 57,767 | 1, 59, 146 |
 | spread `peak`: 47456666 | 2,722; over; 32 | 138, 136, 115 | 131; 17,378; 0 | 156, 212, 1 |
 
-More was stolen from the newer builds, both here and above. We take that for chance, since each also had runs with next to none, but did not show it.
+More was stolen from the newer builds, both here and in the runs of f8904bbf. We take that for chance, since each also had runs with next to none, but did not show it.
