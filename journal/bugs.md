@@ -83,6 +83,7 @@ Each is in the [known issues](../docs/limits.md). Its test runs with all the oth
 | what | why it has no test |
 |---|---|
 | A stolen node key, or the right to write to etcd, breaks every promise | [Nodes trust each other fully](../docs/limits.md#for-a-cluster). No check exists that could fail, and to add one takes another design |
+| [travelled-tasks-wait-for-a-paused-leader](bugs/travelled-tasks-wait-for-a-paused-leader.md): a pause can cost some tasks 2.4 s | It repeats on real nodes, in one pause of five, but its cause is not traced |
 | 150 servers commit under two thirds of 1.5 million tasks a second, and [less for a second or two at times](701-full-size-again.md#what-stands-in-the-way) | It takes [those servers](../docs/reference/scale.md#on-separate-machines) |
 | Some things are slower than in 0.3: `busy` can take 800 ms, readers yield for 250 ms, piled-up timers trickle, hot objects queue apart later, logins spread a small world, and a task takes [5 or 6% more CPU](711-what-a-packed-task-costs.md). `check-release` refuses old outlines | The manual now describes these as the design, and no test here asserts a speed |
 | [Four blemishes of the console](bugs/console-misleads.md#what-is-left), such as a button's label | They mislead nobody about the world, and each test takes a browser and a cluster |
