@@ -9,7 +9,7 @@
 
 **The answers.**
 
-1. **953,000 a second commit, so the aim of a million is missed by 5%.** The best ten seconds had 1,106,000, as the ramp ended. The timed part is 86% of that, where we wanted 90%. No task of 90 million was `unavailable`.
+1. **953,000 a second commit, so the aim of a million is missed by 5%.** The best ten seconds had 1,106,000, as the ramp ended. The timed part is 86% of that, where we wanted 90%. No task of 90 million was `unavailable`, but that took [a rule which we then took out](bugs/overload-is-called-unavailable.md). Without it, some thousands are.
 2. No. It lost 6%, and is [kept as a patch](730-two-busy-anchors.md).
 3. Yes, and more than anything else: about a quarter.
 4. Yes, in 49 s.
@@ -81,7 +81,7 @@ Here every row ends up with the same 22,000 to 23,000 packets a second for each 
 **What we kept** is a pause that grows with the number of links in a sweep: up to 350 µs for each, and 50 ms in all. A cluster of 45 nodes or fewer pauses as before, since its sweeps are a small part of its packets. So does any whose network has room.
 Its cost is a longer wait for tasks, answers and ordinary mail when a large cluster's network is full. The runs above had a fixed limit, and the two in the first table had this rule.
 
-The tasks that were still `unavailable` had waited five seconds in queues for busy objects. [They are now told `busy`](bugs/overload-is-called-unavailable.md).
+The tasks that were still `unavailable` had waited five seconds in queues for busy objects. The two runs in the first table told those `busy`, [which let players starve](bugs/overload-is-called-unavailable.md). We have not run full size again without that rule. The shrunken runs here lacked it, and committed no less.
 
 ## What stands in the way
 

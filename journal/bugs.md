@@ -84,6 +84,7 @@ Each is in the [known issues](../docs/limits.md). Its test runs with all the oth
 |---|---|
 | A stolen node key, or the right to write to etcd, breaks every promise | [Nodes trust each other fully](../docs/limits.md#for-a-cluster). No check exists that could fail, and to add one takes another design |
 | [travelled-tasks-wait-for-a-paused-leader](bugs/travelled-tasks-wait-for-a-paused-leader.md): a pause can cost some tasks 2.4 s | It repeats on real nodes, in one pause of five, but its cause is not traced |
+| [overload-is-called-unavailable](bugs/overload-is-called-unavailable.md): a task that has stood in a queue for 5 s is `unavailable`, with no node down | The manual promises just that. The cure that we tried let players starve |
 | 150 servers commit under two thirds of 1.5 million tasks a second, and [less for a second or two at times](701-full-size-again.md#what-stands-in-the-way) | It takes [those servers](../docs/reference/scale.md#on-separate-machines) |
 | Some things are slower than in 0.3: `busy` can take 800 ms, readers yield for 250 ms, piled-up timers trickle, hot objects queue apart later, logins spread a small world, and a task takes [5 or 6% more CPU](711-what-a-packed-task-costs.md). `check-release` refuses old outlines | The manual now describes these as the design, and no test here asserts a speed |
 | [Four blemishes of the console](bugs/console-misleads.md#what-is-left), such as a button's label | They mislead nobody about the world, and each test takes a browser and a cluster |
@@ -102,7 +103,6 @@ Each is in the [known issues](../docs/limits.md). Its test runs with all the oth
 
 | bug | how it showed |
 |---|---|
-| [overload-is-called-unavailable](bugs/overload-is-called-unavailable.md) | Tasks that waited in a queue were rejected as `unavailable`, with no node down |
 | [any-new-leader-resends-all](bugs/any-new-leader-resends-all.md) | Any cell's new leader had every waiting request sent again |
 | [shunned-players-are-sent-to-a-dead-node](bugs/shunned-players-are-sent-to-a-dead-node.md) | A shunned node kept sending some players to a dead one |
 | [quiet-node-thinks-it-is-overloaded](bugs/quiet-node-thinks-it-is-overloaded.md) | After a quiet time, a node refused part of a burst |
@@ -559,9 +559,9 @@ write the change checks it. These verdicts come from reading the changes to test
 
 | commit | change | verdict |
 |---|---|---|
-| [any-new-leader-resends-all](bugs/any-new-leader-resends-all.md) | Two transcripts of the gateway wait 100 ms after their cell's last answer, before another cell's news has a request sent again. | **They demanded the bug,** and contradicted its test. A third shows the wait. Not yet checked by another. |
-| [720](720-a-cell-that-is-alive-is-waited-for.md) | `a_slow_notice_of_a_keep_does_not_leave_the_home_pointing_at_a_former_owner` waits until the newer notice has been sent and taken, and no longer only hopes for it. | After a change of timing, none of its four seeds caught the planted `believe-old-news`. **It is stricter, but still hangs on luck:** 8 seeds of 16 catch the bug, and 7 did before. One of its own now does. Not yet checked by another. |
-| [721](721-leads-on-hosts-that-steal-time.md) | In `host/src/checkup`, what is excused beside busy fellows is a wait for a core, and no longer a frozen process. Fellows that are "about as bad" as a node that loses all of its time lose 50%, and not 30%. | **The rule has changed,** and is stricter: both old cases are now shunned. Not yet checked by another. |
+| [any-new-leader-resends-all](bugs/any-new-leader-resends-all.md) | Two transcripts of the gateway wait 100 ms after their cell's last answer, before another cell's news has a request sent again. | **The design has made them obsolete,** as an AI model that had not written the change found by reading. They are exact for the new rule, which allows 100 ms where it was 20. A third shows the wait. |
+| [720](720-a-cell-that-is-alive-is-waited-for.md) | `a_slow_notice_of_a_keep_does_not_leave_the_home_pointing_at_a_former_owner` waits until the newer notice has been sent and taken, and no longer only hopes for it. | After a change of timing, none of its four seeds caught the planted `believe-old-news`. **It is stricter, but still hangs on luck:** 8 seeds of 16 catch the bug, and 7 did before. One of its own now does. An AI model that had not written it agrees, by reading. |
+| [721](721-leads-on-hosts-that-steal-time.md) | In `host/src/checkup`, what is excused beside busy fellows is a wait for a core, and no longer a frozen process. Fellows that are "about as bad" as a node that loses all of its time lose 50%, and not 30%. | **The rule has changed,** and is stricter: both old cases are now shunned. An AI model that had not written it finds the new ones as strict for that rule, by reading. |
 | `feb0eb12` | `a_sorted_map_refuses_an_order_that_has_moved_only_one_real_key` and the expected failure for a range under such an order are removed. | **They are obsolete by design,** since a lookup or a range with a written order no longer compiles. A compile test, `ui/map_keys.rs`, and a paging test replace them. An AI model that had not written the change found that by reading. |
 | `45b61e5` | The client that never reads asks for one answer again and again, not for 200 different ones. | **The old test was wrong.** A session stops at 2 MiB of unacknowledged answers, and the kernel buffers that much, so the node had no backlog and could not know that the client was deaf. The new test has the same deadline and final condition, and also makes another player commit throughout. Neither tells the limit of 16 MiB from that of 10 s. |
 | `85e5892` | The simulator's jitter is drawn from a range that is 500 µs longer. | **The simulator was wrong:** in fair weather the range was empty. No check changed, and the weather is no milder. |
@@ -799,6 +799,7 @@ write the change checks it. These verdicts come from reading the changes to test
 | `the_same_players_win_though_the_prize_is_out_of_reach_for_a_while`, `players_cannot_choose_their_rolls_by_giving_up_those_that_wait` | They are no longer expected to fail. Their players keep one session, and give a task up with `$expired`. | **The old setup was wrong, and the new one is as strict,** as its author and an AI model that had not written the change both found by reading. The old one wrote the session afresh with every task that it sent, which no player can do, and which would erase any cure that is stored. The troubles and the assertions are the same, and both fail without [the fix](bugs/unavailable-rolls-again.md). |
 | The simulator's restored worlds | They are founded at the time of the restore, as a real one is. They had no such time. | **The simulator was wrong,** by its author's reading: its cells could not tell a restored world from the first, as [bound tasks](740-a-draw-binds-its-task.md) need. No check changed. |
 | `a_want_that_was_repeated_while_its_loan_was_on_its_way_does_not_wait_for_another` | It lends a small object, and a repeat is met by its loan even after the receipt. | **One assertion was made obsolete by [the design](700-anchors-on-loan.md), and the rest is as strict,** as an AI model that had not written the change found by reading. It asked for three more cases, of which we added one. |
+| `a_large_cluster_makes_a_bounded_number_of_writes_and_no_packet_waits_long` | On a full network with many links, a packet may wait 50 ms, and not 16. | **Weaker on purpose,** by [the design](701-full-size-again.md#each-change-on-these-servers), as an AI model that had not written it confirms. The 16 ms are now demanded of a network with room, and of few links. |
 
 **Still gentler than they could be.** No machine reboots while a dead node is on a roll, in the simulator or in `second-failure`, since that is [an open bug](bugs/death-and-reboot.md). And the simulator
 gives a drain under load more time if players make keys faster than the seed lets a cell move them. That is [an open bug](bugs/drain-is-outrun.md) too.

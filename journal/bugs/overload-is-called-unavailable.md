@@ -1,6 +1,6 @@
-# `overload-is-called-unavailable`: tasks were rejected as out of reach, though every cell answered
+# `overload-is-called-unavailable`: tasks are rejected as out of reach, though every cell answers
 
-**Fixed.** A model that had not written the code saw it in [the run on 150 servers](../690-the-main-job-at-full-size.md). No answer was wrong.
+**Mostly gone, and the rest is kept on purpose.** A model that had not written the code saw it in [the run on 150 servers](../690-the-main-job-at-full-size.md). No answer was wrong.
 
 ## How it showed
 
@@ -8,18 +8,14 @@ With 1.5 million tasks a second offered and no node down, 147,000 were `unavaila
 
 ## Cause
 
-A task that got no further for five seconds was rejected, unless some cell had lately said that it could not read its mail. In this overload threads had room, and the queues were for single objects. A task that found no place among the stalled ones was rejected too, however young.
+A task that gets no further for five seconds is rejected, unless some cell has lately said that it cannot read its mail. In this overload threads had room, and the queues were for single objects. A task that found no place among the stalled ones was rejected too, however young. That one is now told `busy`.
 
-## Fix
+## The cure that we took out
 
-A late task is told `busy` if each of its objects is with a cell that answers, no cell is silent, and another stalled task here has got its loan within the last second. One that finds no place is always told `busy`.
+A late task was told `busy` if each of its objects was with a cell that answered, no cell was silent, and another stalled task had got its loan within the last second. [The patch](overload-is-called-unavailable.patch) has it, with its test.
+At full size, no task of 90 million was then `unavailable`.
 
-We did not leave out the last condition. A task that is blocked for another reason would then hold up its player for ever. With it, that lasts only as long as the overload.
+A model that had not written it then overloaded six objects on real nodes. Of 300 players, 20 to 35 had a task that was over 12 s old, and after a cut one was 47 s old. With ac1c0aa7 the oldest was 12.5 s.
+A refused task loses its place in the queue, so it can starve for as long as the overload lasts, and its player's later tasks with it. We promise that a task which gets no further for five seconds is rejected, so we went back to that.
 
-## What it cost
-
-In an overload, a blocked task is sent again and again, where it was rejected after five seconds.
-
-## Test
-
-`a_late_task_is_told_busy_if_it_waits_in_a_queue_that_moves_and_is_otherwise_rejected`. At full size, no task of 90 million was then `unavailable`.
+A better cure would let a refused task keep its age.

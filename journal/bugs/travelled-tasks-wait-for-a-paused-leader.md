@@ -9,13 +9,12 @@ The worst task took over 600 ms in 9 pauses of 46, and 2.4 s at most. With ac1c0
 
 ## Cause
 
-Not traced. Three changes are suspects:
+Not traced. It is not [the gateway's fewer resends](any-new-leader-resends-all.md): a build without those showed it in 6 pauses of 24. Two changes are suspects:
 
-- A gateway sends no copy for another cell's news if it has sent a second already (`Flight::has_spare_copy`). That one may have followed the first to the paused leader. See [any-new-leader-resends-all](any-new-leader-resends-all.md).
 - A cell repeats only the wants that it sent straight to the cell with the new leader (`Broker::ask_again`). One that a home passed on now waits until its patience runs out.
-- [A cell that is alive is waited for](../720-a-cell-that-is-alive-is-waited-for.md).
+- [A cell that is alive is waited for](../720-a-cell-that-is-alive-is-waited-for.md), and a deposed leader holds back. Waits of about 1.5 s point at this.
 
-We did not undo them, since we do not know which it is, and together they ended the bursts of `unavailable` and of resends [on 150 servers](../701-full-size-again.md).
+We did not undo them, since we do not know which it is, and the second ended the bursts of `unavailable` [on 150 servers](../701-full-size-again.md).
 
 ## Test
 

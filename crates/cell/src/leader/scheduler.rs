@@ -60,8 +60,6 @@ pub(crate) struct Scheduler {
     pub full_slices: u8,
     /// Since when work has been waiting for the thread, without a break.
     pub standing_since: Option<Time>,
-    /// When a job that had run out of patience last got its loan after all.
-    pub unstalled_at: Option<Time>,
 }
 
 /// The game, and what its runs need or have taught.
@@ -107,7 +105,6 @@ impl Scheduler {
             searches: Searches::default(),
             full_slices: 0,
             standing_since: None,
-            unstalled_at: None,
         }
     }
 

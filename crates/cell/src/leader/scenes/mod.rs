@@ -12,7 +12,6 @@ mod luggage;
 mod names;
 mod places;
 mod players;
-mod queues;
 
 use std::sync::Arc;
 
