@@ -800,6 +800,7 @@ write the change checks it. These verdicts come from reading the changes to test
 | The simulator's restored worlds | They are founded at the time of the restore, as a real one is. They had no such time. | **The simulator was wrong,** by its author's reading: its cells could not tell a restored world from the first, as [bound tasks](740-a-draw-binds-its-task.md) need. No check changed. |
 | `a_want_that_was_repeated_while_its_loan_was_on_its_way_does_not_wait_for_another` | It lends a small object, and a repeat is met by its loan even after the receipt. | **One assertion was made obsolete by [the design](700-anchors-on-loan.md), and the rest is as strict,** as an AI model that had not written the change found by reading. It asked for three more cases, of which we added one. |
 | `a_large_cluster_makes_a_bounded_number_of_writes_and_no_packet_waits_long` | On a full network with many links, a packet may wait 50 ms, and not 16. | **Weaker on purpose,** by [the design](701-full-size-again.md#each-change-on-these-servers), as an AI model that had not written it confirms. The 16 ms are now demanded of a network with room, and of few links. |
+| `an_election_under_running_nodes_is_noticed_and_only_the_planner_writes` | If the election costs the planner its lease, the test holds another, and applies the old limit to that. | It failed once on a loaded machine, with 26 entries. Revoking the planner's lease gave 15 to 29, since every node then stands for its place. **The old test was wrong,** as an AI model that had not written the change found by reading. It found our first replacement too lax, and proposed this one. |
 
 **Still gentler than they could be.** No machine reboots while a dead node is on a roll, in the simulator or in `second-failure`, since that is [an open bug](bugs/death-and-reboot.md). And the simulator
 gives a drain under load more time if players make keys faster than the seed lets a cell move them. That is [an open bug](bugs/drain-is-outrun.md) too.

@@ -90,22 +90,27 @@ async fn an_election_under_running_nodes_is_noticed_and_only_the_planner_writes(
     let entries = async || server.client.status().await.unwrap().unwrap().raft_index;
     let contacts = || Vec::from_iter(nodes.iter().map(|node| node.control.contact()));
     let planner = async || server.client.get::<String>("/c/planner").await.unwrap().0.map(|it| it.lease);
-    let (planner_before, before, contacts_before) = (planner().await, entries().await, contacts());
+    let (logged, rejoined) = loop {
+        let (planner_before, before, contacts_before) = (planner().await, entries().await, contacts());
 
-    server.elect().await;
-    let term = server.term().await;
-    let has_renewed = |map: &ClusterMap| map.is_believed_in(term) && map.cells[&CELL].doubted;
-    until("every node to have the doubt", async || nodes.iter().all(|it| has_renewed(&it.control.map())))
-        .await;
-    // If each node tried to write, each would take an entry of etcd's log, refused or not. The last plans for their joining
-    // may take a few. A node whose write the election broke takes a new lease.
-    let rejoined =
-        contacts().iter().zip(contacts_before).filter(|(now, before)| *now != before).count() as i64;
-    let logged = entries().await - before;
-    // If that was the planner, each node has stood for its place.
-    let candidates = if planner().await == planner_before { 0 } else { nodes.len() as i64 };
+        server.elect().await;
+        let term = server.term().await;
+        let has_renewed = |map: &ClusterMap| map.is_believed_in(term) && map.cells[&CELL].doubted;
+        until("every node to have the doubt", async || nodes.iter().all(|it| has_renewed(&it.control.map())))
+            .await;
+        // If each node tried to write, each would take an entry of etcd's log, refused or not. The last plans for their joining
+        // may take a few. A node whose write the election broke takes a new lease.
+        let rejoined =
+            contacts().iter().zip(contacts_before).filter(|(now, before)| *now != before).count() as i64;
+        let logged = entries().await - before;
+        // If that was the planner, every node has stood for its place, so this election shows nothing.
+        if planner().await == planner_before {
+            break (logged, rejoined);
+        }
+        until("a new planner", async || planner().await.is_some()).await;
+    };
     assert!(
-        logged < i64::from(NODES / 2) + 6 * rejoined + candidates,
+        logged < i64::from(NODES / 2) + 6 * rejoined,
         "{logged} entries, though only {rejoined} nodes took new leases"
     );
 }
